@@ -35,7 +35,7 @@ decides is whether the index can be trusted about a gap:
 - Where rows were lost, every byte counts as acknowledged, unless an intact head says that it was cache.
 - Elsewhere, only damage that no crash can cause counts: a wrong chunk without a zeroed sector, an unreadable sector, or a
   broken head. A record whose index commit was lost in a power loss, and which then also gets a zeroed sector, still looks
-  unfinished. Syncing the index for every put would close that, at the cost measured in [store-layout.md](store-layout.md).
+  unfinished. Robots have since come to [sync the index for every put](power-loss-and-damage-hide-a-put.md).
 
 The first idea was to copy damaged bytes and then free them. On a full disk, or with an unreadable sector, there is no copy.
 So the table `damaged_ranges` keeps them in place, and each start tries again; a record returns when its sector does.

@@ -14,7 +14,7 @@ use cairn_core::config::{BudgetConfig, NodeConfig};
 use cairn_core::driver::Event;
 use cairn_model::fleet::Role;
 use cairn_model::storage::StorageClass;
-use cairn_store::{Notice, StoreConfig};
+use cairn_store::{Notice, OwnerFleet, StoreConfig};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
 
@@ -29,7 +29,7 @@ use crate::fleet::{Bundle, Keyring};
 use crate::handle::{NodeHandle, Reporter, Snapshot};
 use crate::link::{LinkManager, LinkSettings, TlsConfigs, bind_sockets};
 use crate::put::MAX_READ_AHEAD_PUT_COUNT;
-use crate::scrub::scrub_periodically;
+use crate::scrub::{retry_reads_periodically, scrub_periodically};
 
 /// A node without its HTTP API. Dropping it closes its links and stops its threads. The data directory is unlocked
 /// once every [`NodeHandle`] is dropped too.
@@ -75,6 +75,7 @@ impl Daemon {
         }));
         let restart_request = Arc::new(Notify::new());
         let mut store_config = StoreConfig::new(&config.data_directory, id, fleet.clone(), config.storage_bytes);
+        store_config.owner_fleet = Some(OwnerFleet { hash: fleet_hash, signer: keyring.clone() });
         store_config.listener = Arc::new(build_store_listener(reporter.clone(), restart_request.clone()));
         let commits = watch::Sender::new(());
         let commit_sender = commits.clone();
@@ -166,6 +167,7 @@ impl Daemon {
         if role == Role::Station {
             workers.spawn(sample_catch_up(daemon.handle.clone()));
         }
+        workers.spawn(retry_reads_periodically(daemon.handle.clone()));
         workers.spawn(scrub_periodically(daemon.handle.clone(), config.storage_bytes));
         daemon.spawn_thread("cairn-driver", move || driver.run_commands(&command_receiver))?;
         daemon.spawn_thread("cairn-socket", move || {
@@ -219,12 +221,17 @@ fn build_manifest_publisher(reporter: Reporter, keyring: Arc<Keyring>) -> impl F
 fn build_store_listener(reporter: Reporter, restart_request: Arc<Notify>) -> impl Fn(Notice) {
     move |notice| match notice {
         Notice::Corrupted { alias, size_bytes } => {
-            tracing::error!(%alias, size_bytes, "quarantined a corrupt payload");
+            tracing::error!(%alias, size_bytes, "removed a corrupt or unreadable payload");
             reporter.log_events([NodeEvent::Quarantined { alias }]);
             reporter.report_event(Event::Corrupted { alias, size_bytes });
         }
         Notice::VerificationChanged { aliases, is_verified } => {
             reporter.report_event(Event::VerificationChanged { aliases, is_verified });
+        }
+        Notice::Restored { item, class } => {
+            tracing::info!(alias = %item.alias, "the disk can read a payload again");
+            let range = 0..item.size_bytes;
+            reporter.report_event(Event::Stored { item, range, is_complete: true, class, sender: None });
         }
         Notice::Recovered(item) => {
             tracing::info!(alias = %item.alias, "recovered a payload from a pack");

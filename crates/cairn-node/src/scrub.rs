@@ -11,6 +11,19 @@ const SCRUB_STEP_INTERVAL_MS: i64 = 60_000;
 const SCRUB_CYCLE_PAUSE_MS: i64 = 1_800_000;
 /// Bounds a step that is larger than the period requires. A station's quota alone would keep a core busy.
 const MAX_EARLY_SCRUB_STEP_BYTES: u64 = 256 << 20;
+const RETRY_ROUND_INTERVAL_MS: i64 = 10_000;
+
+/// Reads again what the disk has failed to read.
+pub async fn retry_reads_periodically(handle: NodeHandle) {
+    loop {
+        tokio::time::sleep(handle.reporter.clock.to_real_duration(RETRY_ROUND_INTERVAL_MS)).await;
+        match handle.run_on_store(Store::retry_retained_records).await {
+            Ok(Ok(())) => {}
+            Ok(Err(error)) => tracing::error!(%error, "cannot read the retained records again"),
+            Err(_) => return,
+        }
+    }
+}
 
 pub async fn scrub_periodically(handle: NodeHandle, storage_bytes: u64) {
     let step_count = (SCRUB_PERIOD_MS / SCRUB_STEP_INTERVAL_MS) as u64;

@@ -80,8 +80,8 @@ impl CapacityMeter {
         self.unwritten_bytes.fetch_sub(bytes, Ordering::Relaxed);
     }
 
-    pub fn add_retained_bytes(&self, bytes: u64) {
-        self.retained_bytes.fetch_add(bytes, Ordering::Relaxed);
+    pub fn set_retained_bytes(&self, bytes: u64) {
+        self.retained_bytes.store(bytes, Ordering::Relaxed);
     }
 
     pub fn get_retained_bytes(&self) -> u64 {

@@ -13,10 +13,10 @@ use cairn_model::storage::{LostPayload, StorageClass, Transaction};
 use crate::error::{Result, StoreError};
 use crate::index::damage::{DamagedRange, delete_loss, insert_damaged_range, insert_loss};
 use crate::index::headers::{HeaderChange, apply_header_change};
-use crate::index::row::{PayloadRow, find_row, find_whole_rows};
+use crate::index::row::{PayloadRow, find_row, find_whole_rows, is_current_row};
 use crate::index::streams::{retire_stream, revive_stream};
 use crate::index::write::IndexChange;
-use crate::record::Location;
+use crate::record::{Location, RecordHead};
 use crate::volume::{Extent, Volume};
 
 /// A range whose bytes and head are written, but not synced.
@@ -37,8 +37,14 @@ pub enum Change {
     Write(Box<FinishedWrite>),
     Transaction(Transaction),
     Headers(HeaderChange),
-    /// Removes the row, unless it has been deleted or replaced since it was read.
-    Quarantine(PayloadRow),
+    /// Removes the row, unless it has been deleted or replaced since it was read. Without `is_corrupt`, the read has
+    /// failed, and the record may be intact.
+    Quarantine {
+        row: PayloadRow,
+        is_corrupt: bool,
+    },
+    /// Indexes a retained record that has been verified.
+    Restoration(Box<RecordHead>),
     Packs(PackChange),
 }
 
@@ -58,14 +64,19 @@ pub enum Effect {
     },
     EnteredCustody(Location),
     Deleted(PayloadRow),
-    /// The row is gone, and its damaged record stays in the segments.
-    Retained(PayloadRow),
+    /// The row is gone, and its record stays in the segments.
+    Retained(Location, StorageClass),
+    /// A retained record has a row again, or can be freed because another record of its alias has one.
+    Restored {
+        location: Location,
+        is_duplicate: bool,
+    },
     /// The rows of these local records now point to a pack.
     MovedToPack(Vec<Location>),
 }
 
 /// The outer error fails the whole group. The inner one refuses one change, which then has had no effect.
-type ChangeResult = Result<Result<Outcome>>;
+pub type ChangeResult = Result<Result<Outcome>>;
 
 /// Applies changes inside one transaction of the index.
 pub struct Group<'a, 'b> {
@@ -82,7 +93,8 @@ impl Group<'_, '_> {
             Change::Transaction(transaction) => self.apply_transaction(transaction),
             Change::Headers(change) => apply_header_change(self.index, change, &self.volume.removals)
                 .map(|header_blocks| Ok(Outcome { header_blocks, ..Outcome::default() })),
-            Change::Quarantine(row) => self.apply_quarantine(row),
+            Change::Quarantine { row, is_corrupt } => self.apply_quarantine(row, *is_corrupt),
+            Change::Restoration(head) => self.apply_restoration(head),
             Change::Packs(change) => change(self).map(|()| Ok(Outcome::default())),
         }
     }
@@ -177,16 +189,14 @@ impl Group<'_, '_> {
         Ok(Ok(Outcome::default()))
     }
 
-    fn apply_quarantine(&mut self, row: &PayloadRow) -> ChangeResult {
+    fn apply_quarantine(&mut self, row: &PayloadRow, is_corrupt: bool) -> ChangeResult {
         let location = row.location;
-        if find_row(self.index.connection, location.alias)?
-            .is_none_or(|current| (current.arrival, current.location) != (row.arrival, location))
-        {
+        if !is_current_row(self.index.connection, row)? {
             return Ok(Err(StoreError::NotHeld(location.alias)));
         }
         let was_in_custody = self.index.find_in_custody(&AliasSet::from_iter([location.alias]))?.is_some();
         let is_sole_copy = was_in_custody && self.volume.directory.profile.has_sole_copies;
-        tracing::error!(alias = %location.alias, was_in_custody, "removing a payload that failed verification");
+        tracing::error!(alias = %location.alias, was_in_custody, is_corrupt, "removing a payload that cannot be verified");
         self.volume.record_payload_removal(self.index, row);
         self.index.delete_payload(row)?;
         if is_sole_copy {
@@ -197,17 +207,22 @@ impl Group<'_, '_> {
         let range =
             DamagedRange { addresses: location.address..location.get_end_address(), alias: Some(location.alias) };
         // A pack is immutable, so it keeps its damaged records itself.
-        if !row.is_packed()
+        let can_retain = row.is_whole() && !row.is_packed();
+        let mut must_retain = can_retain && !is_corrupt;
+        if !must_retain
+            && !row.is_packed()
             && (is_sole_copy || was_in_custody && quarantine.has_room(range.addresses.end - range.addresses.start))
             && let Err(error) = quarantine.copy_range(&records.segments, &range)
         {
             tracing::warn!(%error, alias = %location.alias, "cannot copy a record to the quarantine");
-            if is_sole_copy && row.is_whole() {
-                let range = DamagedRange { addresses: records.get_range(&location), ..range };
-                insert_damaged_range(self.index.connection, &range)?;
-                self.effects.push(Effect::Retained(row.clone()));
-                return Ok(Ok(Outcome::default()));
-            }
+            must_retain = can_retain && is_sole_copy;
+        }
+        if must_retain {
+            let range = DamagedRange { addresses: records.get_range(&location), ..range };
+            insert_damaged_range(self.index.connection, &range)?;
+            let class = if was_in_custody { StorageClass::Custody } else { StorageClass::Cache };
+            self.effects.push(Effect::Retained(location, class));
+            return Ok(Ok(Outcome::default()));
         }
         self.index.insert_tombstone(&location)?;
         self.effects.push(Effect::Deleted(row.clone()));

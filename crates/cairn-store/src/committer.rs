@@ -8,10 +8,11 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use cairn_model::alias::Alias;
+use cairn_model::storage::StorageClass;
 
 use crate::change::{Change, Effect, Group, Outcome};
 use crate::error::{Result, StoreError};
-use crate::index::row::find_row;
+use crate::index::row::{find_row, is_current_row};
 use crate::index::summaries::{WINDOW_ARRIVAL_COUNT, summarize_window};
 use crate::index::write::{Durability, Index};
 use crate::packs::{FIRST_PACKED_ADDRESS, read_archive_state};
@@ -33,6 +34,8 @@ pub struct Committer {
     pub partials: BTreeMap<Alias, Arc<Extent>>,
     /// The extents of failed commits. A crash may reveal their rows, so they stay intact until a commit succeeds.
     pub undecided: Vec<Arc<Extent>>,
+    /// The removals of failed commits, by arrival. They precede every later change until a commit succeeds.
+    pub pending_removals: BTreeMap<i64, Change>,
 }
 
 impl Committer {
@@ -50,22 +53,47 @@ impl Committer {
     }
 
     fn run_group(&mut self, jobs: Vec<Job>) {
-        let (changes, callbacks): (Vec<_>, Vec<_>) = jobs.into_iter().map(|job| (job.change, job.callback)).unzip();
-        let results = self.commit_group(&changes).unwrap_or_else(|error| {
-            tracing::warn!(%error, job_count = changes.len(), "cannot commit the index");
-            self.volume.report_index_damage(&error);
-            self.undecided.extend(changes.iter().filter_map(|change| match change {
-                Change::Write(write) => write.extent.clone(),
-                _ => None,
-            }));
-            vec![Err(error); changes.len()]
-        });
-        // Frees the space of refused writes before the state machine hears of them.
-        drop(changes);
-        callbacks.into_iter().zip(results).for_each(|(callback, result)| callback(result));
+        let (submitted, callbacks): (Vec<_>, Vec<_>) = jobs.into_iter().map(|job| (job.change, job.callback)).unzip();
+        let pending_count = self.pending_removals.len();
+        let changes: Vec<_> = std::mem::take(&mut self.pending_removals).into_values().chain(submitted).collect();
+        let has_removal = changes.iter().any(|change| matches!(change, Change::Quarantine { .. }));
+        let results = match self.commit_group(&changes) {
+            Ok(results) => {
+                // Frees the space of refused writes before the state machine hears of them.
+                drop(changes);
+                results
+            }
+            Err(error) => {
+                tracing::warn!(%error, job_count = changes.len(), "cannot commit the index");
+                self.volume.report_index_damage(&error);
+                changes.into_iter().map(|change| self.handle_failed_change(change, &error)).collect()
+            }
+        };
+        callbacks
+            .into_iter()
+            .zip(results.into_iter().skip(pending_count))
+            .for_each(|(callback, result)| callback(result));
         if let Err(error) = self.index.limit_log() {
             tracing::warn!(%error, "cannot checkpoint the index");
         }
+        // The next commit clears the tombstones, which would make recovery free a record that the operator has restored.
+        if has_removal && self.pending_removals.is_empty() {
+            self.run_group(Vec::new());
+        }
+    }
+
+    /// A removal counts as done although its commit has failed: the node must void its receipt, also on a disk that
+    /// takes no more writes.
+    fn handle_failed_change(&mut self, change: Change, error: &StoreError) -> Result<Outcome> {
+        match &change {
+            Change::Write(write) => self.undecided.extend(write.extent.clone()),
+            Change::Quarantine { row, .. } if is_current_row(&self.index.connection, row).unwrap_or(true) => {
+                self.pending_removals.insert(row.arrival, change);
+                return Ok(Outcome::default());
+            }
+            _ => {}
+        }
+        Err(error.clone())
     }
 
     fn commit_group(&mut self, changes: &[Change]) -> Result<Vec<Result<Outcome>>> {
@@ -74,22 +102,30 @@ impl Committer {
             return Err(StoreError::from_index_damage("an earlier operation found the damage"));
         }
         volume.records.segments.start_sync();
-        let (durability, sync_result) = (self.choose_durability(changes)?, OnceCell::new());
-        let (results, effects) = volume.directory.retry_with_reserved_space(|is_disk_full| {
-            let result = match self.commit_changes(changes, durability, &sync_result) {
+        let (is_recoverable, sync_result) = (self.is_recoverable(changes)?, OnceCell::new());
+        // Without its row, a sole copy that is damaged after a power loss would look like an unfinished put.
+        let adds_sole_copy = volume.directory.profile.has_sole_copies
+            && changes
+                .iter()
+                .any(|change| matches!(change, Change::Write(write) if write.class == StorageClass::Custody));
+        let durability = if is_recoverable && !adds_sole_copy { Durability::Recoverable } else { Durability::Synced };
+        let mut was_disk_full = false;
+        let result = volume.directory.retry_with_reserved_space(|is_disk_full| {
+            was_disk_full = is_disk_full;
+            match self.commit_changes(changes, durability, &sync_result) {
                 // The second attempt refuses the writes, and commits the other changes.
                 Err(_) if matches!(sync_result.get(), Some(Err(_))) => {
                     self.commit_changes(changes, durability, &sync_result)
                 }
                 result => result,
-            };
-            if is_disk_full && let Err(error) = self.index.restart_log() {
-                tracing::warn!(%error, "cannot checkpoint the index on a full disk");
             }
-            result
-        })?;
-        volume.directory.write_generation(self.index.synced_state.generation);
-        if changes.iter().any(|change| matches!(change, Change::Packs(_) | Change::Quarantine(_))) {
+        });
+        if was_disk_full && let Err(error) = volume.directory.retry_with_reserved_space(|_| self.index.restart_log()) {
+            tracing::warn!(%error, "cannot checkpoint the index on a full disk");
+        }
+        let (results, effects) = result?;
+        volume.directory.write_generation(self.index.synced_state.generation, !is_recoverable);
+        if changes.iter().any(|change| matches!(change, Change::Packs(_) | Change::Quarantine { .. })) {
             match read_archive_state(&self.index.connection) {
                 Ok(state) => volume.capacity.set_packed_totals(&state),
                 Err(error) => volume.report_index_damage(&error),
@@ -125,6 +161,8 @@ impl Committer {
             if volume.directory.profile.is_archive {
                 (0..=changes.len() as i64 / WINDOW_ARRIVAL_COUNT).try_for_each(|_| summarize_window(group.index))?;
             }
+            // The marks share the sync, so that no commit is durable before them.
+            group.effects.iter().for_each(|effect| mark_custody(volume, effect));
             if sync_error.is_none() {
                 sync_result.get_or_init(|| Ok(volume.records.segments.sync_changes()?)).clone()?;
             }
@@ -132,19 +170,20 @@ impl Committer {
         })
     }
 
-    /// A group that only adds new, whole records needs no sync of the index, because recovery would adopt them.
-    fn choose_durability(&self, changes: &[Change]) -> Result<Durability> {
+    /// Returns whether recovery would repeat the commit if the index lost it: it only adds new, whole records, and
+    /// clears no tombstone, which would hide a new record at its address.
+    fn is_recoverable(&self, changes: &[Change]) -> Result<bool> {
         // Peers supply headers again after a crash.
         for change in changes.iter().filter(|change| !matches!(change, Change::Headers(_))) {
-            let Change::Write(write) = change else { return Ok(Durability::Synced) };
+            let Change::Write(write) = change else { return Ok(false) };
             // Another reception of the same alias would write its own class into the record.
             let is_sole_writer = write.extent.as_ref().is_some_and(|extent| Arc::strong_count(extent) == 1);
             let is_whole = write.range == (0..write.item.size_bytes);
             if !is_sole_writer || !is_whole || find_row(&self.index.connection, write.item.alias)?.is_some() {
-                return Ok(Durability::Synced);
+                return Ok(false);
             }
         }
-        Ok(Durability::Recoverable)
+        Ok(!self.index.connection.prepare_cached("SELECT 1 FROM tombstones")?.exists([])?)
     }
 
     fn apply_effect(&mut self, effect: Effect) {
@@ -158,18 +197,24 @@ impl Committer {
                     self.partials.remove(&extent.location.alias);
                 }
             }
-            Effect::EnteredCustody(location) if location.address >= FIRST_PACKED_ADDRESS => {}
-            Effect::EnteredCustody(location) => {
-                if let Err(error) = self.volume.records.mark_custody(&location) {
-                    tracing::warn!(%error, alias = %location.alias, "cannot mark a record as custody");
-                }
-            }
-            Effect::Retained(row) => self.volume.retain_damaged_record(row.location),
+            Effect::EnteredCustody(_) => {}
+            Effect::Retained(location, class) => self.volume.retain_record(location, class),
+            Effect::Restored { location, is_duplicate } => self.volume.restore_record(location, is_duplicate),
             Effect::MovedToPack(locations) => self.volume.release_adjacent_records(locations),
             Effect::Deleted(row) if row.is_packed() => {}
             Effect::Deleted(row) if row.is_whole() => self.volume.release_whole_record(row.location),
             Effect::Deleted(row) => drop(self.partials.remove(&row.location.alias)),
         }
+    }
+}
+
+/// A failure does not refuse the change: a rebuild also takes the custody from the old index.
+fn mark_custody(volume: &Volume, effect: &Effect) {
+    if let Effect::EnteredCustody(location) = effect
+        && location.address < FIRST_PACKED_ADDRESS
+        && let Err(error) = volume.records.mark_custody(location)
+    {
+        tracing::warn!(%error, alias = %location.alias, "cannot mark a record as custody");
     }
 }
 

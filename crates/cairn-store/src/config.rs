@@ -8,7 +8,8 @@ use std::sync::Arc;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::item::Item;
-use cairn_model::storage::{StorageProfile, Unreadable, get_capacity_bytes};
+use cairn_model::record::Signer;
+use cairn_model::storage::{StorageClass, StorageProfile, Unreadable, get_capacity_bytes};
 
 use crate::directory::measure_file_system;
 
@@ -18,6 +19,8 @@ pub struct StoreConfig {
     /// A member of `fleet`.
     pub node: NodeId,
     pub fleet: Arc<Fleet>,
+    /// Without it, the store checks no fleet, and adopts no record that only its signature identifies.
+    pub owner_fleet: Option<OwnerFleet>,
     /// Bounds the disk blocks of everything that the store writes.
     pub storage_bytes: u64,
     /// The page cache of the index's writer. It also bounds that of each reader.
@@ -30,6 +33,14 @@ pub struct StoreConfig {
     pub read_fault_injector: Option<ReadFaultInjector>,
 }
 
+/// What tells the node's fleet from any other.
+#[derive(Clone)]
+pub struct OwnerFleet {
+    /// Of the fleet's CA certificate.
+    pub hash: blake3::Hash,
+    pub signer: Arc<dyn Signer>,
+}
+
 impl StoreConfig {
     /// Returns a configuration that ignores notices and injects no faults.
     pub fn new(directory: impl Into<PathBuf>, node: NodeId, fleet: Arc<Fleet>, storage_bytes: u64) -> Self {
@@ -39,6 +50,7 @@ impl StoreConfig {
             directory: directory.into(),
             node,
             fleet,
+            owner_fleet: None,
             storage_bytes,
             index_cache_bytes,
             listener,
@@ -68,12 +80,14 @@ impl StoreConfig {
 /// What the store found out about its content while it was open.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Notice {
-    /// A payload, whole or partial, failed verification. The store no longer holds it.
+    /// A payload, whole or partial, failed verification or could not be read. The store no longer holds it.
     Corrupted { alias: Alias, size_bytes: u32 },
     /// The payloads were indexed from a pack without being read, or that pack has now been verified.
     VerificationChanged { aliases: AliasSet, is_verified: bool },
     /// A payload that the store lacked, or held in part, was verified in a pack. The store now holds it whole.
     Recovered(Arc<Item>),
+    /// The disk can read a record again that it could not. The store holds its payload whole.
+    Restored { item: Arc<Item>, class: StorageClass },
     /// Replaces the previous notice of this kind. Payloads that are stored after it are readable.
     ReadabilityChanged(Unreadable),
     /// Every write fails from now on. The driver restarts the node, and opening the store rebuilds the index.
@@ -91,11 +105,13 @@ pub enum DurableStep {
     CommitIndex {
         is_synced: bool,
     },
+    SyncGeneration,
     PunchHole,
 }
 
 /// Runs before every [`DurableStep`]; an error takes the step's place. Tests fail steps and take crash images here.
 pub type FaultInjector = Arc<dyn Fn(DurableStep) -> io::Result<()> + Send + Sync>;
 
-/// Runs before every read of the given addresses in the segments; an error takes the read's place.
+/// Runs before every read of the given addresses in the segments; an error takes the read's place. An empty range at
+/// the start of a segment stands for its file's metadata.
 pub type ReadFaultInjector = Arc<dyn Fn(Range<u64>) -> io::Result<()> + Send + Sync>;

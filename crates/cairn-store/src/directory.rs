@@ -9,14 +9,15 @@ use cairn_model::storage::StorageProfile;
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
-use crate::config::StoreConfig;
-use crate::error::{Result, StoreError};
+use crate::binding::Binding;
+use crate::config::{DurableStep, FaultInjector, StoreConfig};
+use crate::error::{Result, StoreError, ignore_not_found};
 use crate::identity::{DirectoryLock, Identity};
 use crate::quarantine::Quarantine;
 use crate::record::find_nonce;
 use crate::segments::{SEGMENT_DIRECTORY, Segments};
 
-const GENERATION_FILE: &str = "generation";
+pub const GENERATION_FILE: &str = "generation";
 const RESERVED_SPACE_FILE: &str = "ballast";
 const MAX_RESERVED_SPACE_BYTES: u64 = 4 << 20;
 const RESERVED_SPACE_STEP_BYTES: u64 = 16 << 10;
@@ -32,7 +33,7 @@ pub fn sync_directory(path: &Path) -> io::Result<()> {
 }
 
 pub fn remove_if_present(path: &Path) -> io::Result<()> {
-    fs::remove_file(path).or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    ignore_not_found(fs::remove_file(path)).map(drop)
 }
 
 /// Gives `path` the content that `write` produces, durably, or leaves it unchanged.
@@ -96,6 +97,7 @@ pub fn check_owner(config: &StoreConfig, identity: &Identity) -> Result<()> {
 pub struct Directory {
     pub path: PathBuf,
     pub identity: Identity,
+    binding: Option<Binding>,
     pub profile: StorageProfile,
     pub quarantine: Quarantine,
     /// `None` once the index is marked as damaged.
@@ -103,6 +105,7 @@ pub struct Directory {
     /// Holds disk blocks that keep transactions working when something else fills the disk.
     reserved_space: Mutex<File>,
     reserved_space_bytes: u64,
+    fault_injector: FaultInjector,
     lock: DirectoryLock,
 }
 
@@ -117,8 +120,9 @@ impl Directory {
             Err(StoreError::IdentityDamaged { .. }) if may_replace_identity => None,
             result => Some(result.and_then(|identity| check_owner(config, &identity).map(|()| identity))?),
         };
+        let bound_identity = Binding::read_checked(config)?;
         fs::create_dir_all(path.join(SEGMENT_DIRECTORY))?;
-        let identity = match stored_identity {
+        let identity = match bound_identity.or(stored_identity) {
             Some(identity) if identity.is_verified() => identity,
             unverified => {
                 let claimed_nonce = unverified.map_or_else(Identity::generate_nonce, |identity| identity.nonce);
@@ -137,12 +141,14 @@ impl Directory {
             reserved_space.set_len(0)?;
         }
         Ok(Self {
+            binding: config.owner_fleet.as_ref().map(|fleet| Binding::new(&identity, fleet)),
             identity,
             profile,
             quarantine: Quarantine::new(&path, config.get_reserve_share_bytes()),
             generation_file: Mutex::new(Some(open_or_create(&path.join(GENERATION_FILE))?)),
             reserved_space: Mutex::new(reserved_space),
             reserved_space_bytes: config.get_reserve_share_bytes().min(MAX_RESERVED_SPACE_BYTES),
+            fault_injector: config.fault_injector.clone(),
             lock,
             path,
         })
@@ -150,13 +156,21 @@ impl Directory {
 
     /// Restores a damaged identity file, and upgrades format 1, after which release 0.1.0 refuses the directory.
     pub fn write_identity(&self) -> Result<()> {
-        Ok(self.identity.write_files(&self.path, &self.lock)?)
+        self.identity.write_files(&self.path, &self.lock)?;
+        Ok(self.binding.iter().try_for_each(|binding| binding.write_file(&self.path))?)
     }
 
-    /// Not synced, and a failure is ignored: an older value is still a lower bound.
-    pub fn write_generation(&self, generation: i64) {
-        if let Some(file) = &*self.generation_file.lock() {
-            let _ = file.write_all_at(&generation.to_be_bytes(), 0);
+    /// A failure is only logged: an older value is still a lower bound. `is_synced` is for a commit whose loss recovery
+    /// must notice, also after a power loss.
+    pub fn write_generation(&self, generation: i64, is_synced: bool) {
+        let sync_file =
+            |file: &File| (self.fault_injector)(DurableStep::SyncGeneration).and_then(|()| file.sync_data());
+        if let Some(file) = &*self.generation_file.lock()
+            && let Err(error) = file
+                .write_all_at(&generation.to_be_bytes(), 0)
+                .and_then(|()| if is_synced { sync_file(file) } else { Ok(()) })
+        {
+            tracing::warn!(%error, generation, "cannot write the bound of the index's generation");
         }
     }
 
@@ -194,18 +208,25 @@ impl Directory {
         self.reserved_space_bytes.saturating_sub(allocated_bytes)
     }
 
-    /// Runs `operation`, and if the disk is full, again with the reserved space released; its argument says which. What
-    /// it leaves of that space is then taken back, before whatever filled the disk takes it.
+    /// Runs `operation`, and while the disk is full, again with more of the reserved space released; its argument says
+    /// which. What it leaves of that space is then taken back. After a kill, whatever filled the disk takes it instead, so
+    /// it releases no more than twice what was too little.
     pub fn retry_with_reserved_space<T>(&self, mut operation: impl FnMut(bool) -> Result<T>) -> Result<T> {
-        match operation(false) {
-            Err(error) if error.is_storage_full() => {
-                let file = self.reserved_space.lock();
-                file.set_len(0)?;
-                let result = operation(true);
+        let is_disk_full = |result: &Result<T>| result.as_ref().is_err_and(StoreError::is_storage_full);
+        let result = operation(false);
+        if !is_disk_full(&result) {
+            return result;
+        }
+        let file = self.reserved_space.lock();
+        let (reserved_bytes, mut released_bytes) = (file.metadata()?.len(), 2 * RESERVED_SPACE_STEP_BYTES);
+        loop {
+            file.set_len(reserved_bytes.saturating_sub(released_bytes))?;
+            let result = operation(true);
+            if !is_disk_full(&result) || released_bytes >= reserved_bytes {
                 self.grow_reserved_space(&file);
-                result
+                return result;
             }
-            result => result,
+            released_bytes *= 2;
         }
     }
 }

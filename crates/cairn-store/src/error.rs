@@ -46,6 +46,8 @@ pub enum StoreError {
     Corrupt(Alias),
     #[error("the index is damaged, and the next start rebuilds it: {0}")]
     IndexDamaged(String),
+    #[error("the disk cannot read the index: {0}")]
+    IndexUnreadable(String),
     #[error("the archive's object store is unavailable: {0}")]
     ArchiveUnavailable(String),
     #[error("disk operation failed: {0}")]
@@ -61,6 +63,14 @@ pub(crate) fn is_media_error(error: &io::Error) -> bool {
     )
 }
 
+/// Returns `None` for a file that does not exist. No other error says anything about the file.
+pub(crate) fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 impl StoreError {
     /// Returns whether the quota or the disk is exhausted.
     pub fn is_storage_full(&self) -> bool {
@@ -71,12 +81,24 @@ impl StoreError {
         }
     }
 
-    /// Returns whether a read failed because of the record's bytes or their sectors.
+    /// Returns whether a read failed because of the record's bytes, their sectors or their file. Only
+    /// [`Self::Corrupt`] proves that the bytes are wrong.
     pub(crate) fn is_unreadable_record(&self) -> bool {
-        match self {
-            Self::Io(error) => is_media_error(error),
-            error => matches!(error, Self::Corrupt(_)),
-        }
+        self.is_media_error() || self.is_absent_record() || matches!(self, Self::Corrupt(_))
+    }
+
+    pub(crate) fn is_media_error(&self) -> bool {
+        matches!(self, Self::Io(error) if is_media_error(error))
+    }
+
+    /// Returns whether the record's segment file is missing, or ends before the record.
+    pub(crate) fn is_absent_record(&self) -> bool {
+        matches!(self, Self::Io(error) if error.kind() == io::ErrorKind::UnexpectedEof)
+    }
+
+    /// Returns whether the error calls for a rebuild of the index.
+    pub(crate) fn is_index_damage(&self) -> bool {
+        matches!(self, Self::IndexDamaged(_) | Self::IndexUnreadable(_))
     }
 
     pub(crate) fn from_directory(directory: &Path, reason: impl ToString) -> Self {
@@ -98,9 +120,10 @@ impl From<rusqlite::Error> for StoreError {
     fn from(error: rusqlite::Error) -> Self {
         let extended_code = error.sqlite_error().map(|error| error.extended_code.get());
         match error.sqlite_error_code() {
-            _ if matches!(extended_code, Some(ffi::SQLITE_IOERR_DATA | ffi::SQLITE_IOERR_CORRUPTFS)) => {
-                Self::IndexDamaged(format!("a page is unreadable or fails its checksum: {error}"))
+            _ if extended_code == Some(ffi::SQLITE_IOERR_DATA) => {
+                Self::IndexDamaged(format!("a page fails its checksum: {error}"))
             }
+            _ if extended_code == Some(ffi::SQLITE_IOERR_CORRUPTFS) => Self::IndexUnreadable(error.to_string()),
             _ if extended_code == Some(ffi::SQLITE_IOERR_SHMSIZE) => {
                 io::Error::new(io::ErrorKind::StorageFull, error).into()
             }

@@ -1,58 +1,131 @@
 //! Reading the observations out of another node's data directory. It needs no index or identity, and writes nothing.
 
-use std::path::Path;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use cairn_model::envelope::Envelope;
 use cairn_model::storage::StorageClass;
 
-use crate::error::Result;
+use crate::error::{Result, ignore_not_found};
+use crate::identity::Identity;
+use crate::index::file::IndexFile;
 use crate::payload_store::PayloadStore;
+use crate::quarantine::{Quarantine, QuarantineReader, QuarantinedRecord};
 use crate::record::Records;
+use crate::recovery::{is_zero, merge_ranges};
 use crate::segments::SEGMENT_DIRECTORY;
 
-/// One record of the segments. The caller checks its signature.
-pub struct ExtractedRecord {
-    pub envelope: Envelope,
-    /// The whole payload, which matches the envelope; `None` if it is incomplete, damaged or unreadable.
-    pub payload: Option<Bytes>,
+const READ_BLOCK_BYTES: u64 = 64 << 10;
+
+/// What an extraction finds. The caller checks the signatures.
+pub enum Extracted {
+    /// The `payload` matches the envelope.
+    Whole { envelope: Envelope, payload: Bytes },
+    /// A record in custody whose payload is incomplete, damaged or unreadable.
+    Damaged(Envelope),
+    /// Describes bytes that may have been an observation.
+    Unidentified(String),
 }
 
-/// Yields the whole records of a data directory, and those in custody that are not whole, in order of address.
+/// Reads the segments and the quarantine of a data directory.
 pub struct Extraction {
+    directory: PathBuf,
     records: Records,
-    next_address: u64,
-    end_address: u64,
 }
 
 impl Extraction {
-    pub fn is_data_directory(directory: &Path) -> bool {
-        directory.join(SEGMENT_DIRECTORY).is_dir()
+    pub fn is_data_directory(directory: &Path) -> Result<bool> {
+        Ok(ignore_not_found(directory.join(SEGMENT_DIRECTORY).metadata())?.is_some_and(|metadata| metadata.is_dir()))
     }
 
-    pub fn open(directory: &Path) -> Result<Self> {
-        let records = Records::open_for_lookup(directory);
-        Ok(Self { next_address: 0, end_address: records.segments.find_end_address()?, records })
+    pub fn new(directory: &Path) -> Self {
+        Self { directory: directory.into(), records: Records::open_for_lookup(directory) }
     }
 
-    pub fn read_record(&mut self) -> Result<Option<ExtractedRecord>> {
-        while let Some((_, prefix)) =
-            self.records.scan_prefixes(self.next_address..self.end_address, |nonce| nonce != 0)?
-        {
-            let (location, header) = (prefix.location, prefix.envelope.header());
-            let payload = match self.records.read_bytes(location.get_payload_address(0)..location.get_end_address()) {
+    /// Returns the name of the directory's node, if its identity is intact.
+    pub fn read_node_name(&self) -> Option<String> {
+        Identity::read(&self.directory).ok().map(|identity| identity.node)
+    }
+
+    /// Returns whether no node has run on the directory, as on the one that a new bundle has.
+    pub fn is_unused(&self) -> Result<bool> {
+        Ok(!self.has_index()? && self.records.segments.find_end_address()? == 0)
+    }
+
+    fn has_index(&self) -> Result<bool> {
+        Ok(!IndexFile::without_checksums(&self.directory).is_empty()?)
+    }
+
+    /// Passes what it finds to `visit`, until that returns false.
+    pub fn visit_records(&self, mut visit: impl FnMut(Extracted) -> bool) -> Result<()> {
+        if self.visit_segments(&mut visit)? {
+            self.visit_quarantine(&mut visit)?;
+        }
+        Ok(())
+    }
+
+    /// Returns false once `visit` has.
+    fn visit_segments(&self, visit: &mut impl FnMut(Extracted) -> bool) -> Result<bool> {
+        let (records, mut unreadable) = (&self.records, Vec::new());
+        let mut addresses = 0..records.segments.find_end_address()?;
+        let (mut claimed_end, mut unclaimed) = (0, Vec::new());
+        // An index names a lost record, and tells it from the remains of an unfinished write.
+        let has_index = self.has_index()?;
+        let find_unclaimed_bytes = |addresses| if has_index { Ok(None) } else { self.find_nonzero_block(addresses) };
+        while let Some((_, prefix)) = records.scan_prefixes(addresses.clone(), |_, _| true, &mut unreadable)? {
+            let (location, envelope) = (prefix.location, prefix.envelope);
+            let payload = match records.read_bytes(location.get_payload_address(0)..location.get_end_address()) {
                 Err(error) if error.is_unreadable_record() => None,
-                result => Some(result?).filter(|payload| blake3::hash(payload) == header.payload_hash),
+                result => Some(result?).filter(|payload| blake3::hash(payload) == envelope.header().payload_hash),
             };
+            unclaimed.extend(find_unclaimed_bytes(claimed_end..location.address)?);
+            claimed_end = claimed_end.max(records.get_range(&location).end);
             // An incomplete record may be a stale one, inside which a newer record starts.
-            self.next_address = match payload {
-                Some(_) => self.records.get_range(&location).end,
-                None => location.address + self.records.alignment_bytes,
+            addresses.start = location.address + records.alignment_bytes;
+            let extracted = match payload {
+                Some(payload) => {
+                    addresses.start = records.get_range(&location).end;
+                    Extracted::Whole { envelope, payload }
+                }
+                None if prefix.class == StorageClass::Custody => Extracted::Damaged(envelope),
+                None => continue,
             };
-            if payload.is_some() || prefix.class == StorageClass::Custody {
-                return Ok(Some(ExtractedRecord { envelope: prefix.envelope, payload }));
+            if !visit(extracted) {
+                return Ok(false);
             }
         }
+        unclaimed.extend(find_unclaimed_bytes(claimed_end..addresses.end)?);
+        let unreadable =
+            merge_ranges(unreadable).into_iter().map(|range| format!("addresses {range:?} are unreadable"));
+        let unclaimed = unclaimed.into_iter().map(|address| format!("the bytes at address {address} are in no record"));
+        Ok(unreadable.chain(unclaimed).map(Extracted::Unidentified).all(visit))
+    }
+
+    fn find_nonzero_block(&self, mut addresses: Range<u64>) -> Result<Option<u64>> {
+        while let Some(start) = self.records.segments.find_data(addresses.clone())? {
+            let mut block = vec![0; READ_BLOCK_BYTES.min(addresses.end - start) as usize];
+            self.records.segments.read_readable_sectors(start, &mut block)?;
+            if !is_zero(&block) {
+                return Ok(Some(start));
+            }
+            addresses.start = start + block.len() as u64;
+        }
         Ok(None)
+    }
+
+    fn visit_quarantine(&self, visit: &mut impl FnMut(Extracted) -> bool) -> Result<()> {
+        for path in Quarantine::new(&self.directory, 0).list_record_files()? {
+            let mut reader = QuarantineReader::open(&path)?;
+            while let Some(QuarantinedRecord { prefix, payload, .. }) = reader.read_record()? {
+                if !visit(Extracted::Whole { envelope: prefix.envelope, payload }) {
+                    return Ok(());
+                }
+            }
+            if reader.has_damaged_bytes && !visit(Extracted::Unidentified(format!("{} is damaged", path.display()))) {
+                break;
+            }
+        }
+        Ok(())
     }
 }

@@ -1,7 +1,7 @@
-//! `store.json`, which names a data directory's format and owner, and carries its lock.
+//! `store.json`, which names a data directory's format and owner, and the directory's lock.
 //!
 //! The file has a checksum and a copy, and a start restores either from the other. `store.json` is rewritten in place,
-//! because a rename would leave the lock on the old file; the copy is synced first.
+//! because a rename would leave its lock on the old file; the copy is synced first.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -10,8 +10,9 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::directory::{open_or_create, sync_directory, write_file_atomically};
-use crate::error::{Result, StoreError, is_media_error};
+use crate::binding::BINDING_FILE;
+use crate::directory::{GENERATION_FILE, open_or_create, remove_if_present, sync_directory, write_file_atomically};
+use crate::error::{Result, StoreError, ignore_not_found, is_media_error};
 use crate::segments::{SEGMENT_DIRECTORY, punch_file};
 
 /// Format 1 has no checksum or copy of this file, and no checksums in its index.
@@ -43,9 +44,28 @@ enum Content {
 }
 
 /// Excludes other processes from a data directory until it is dropped.
-pub struct DirectoryLock(File);
+///
+/// Copying a bundle replaces `store.json`, which earlier releases lock. So it also locks `generation`, which no bundle
+/// has, and the directory itself, which stays when its files are deleted.
+pub struct DirectoryLock {
+    identity_file: LockedFile,
+    _generation_file: LockedFile,
+    _directory: Option<LockedFile>,
+}
 
-impl Drop for DirectoryLock {
+struct LockedFile(File);
+
+impl LockedFile {
+    fn acquire(file: File, directory: &Path) -> Result<Self> {
+        match file.try_lock() {
+            Ok(()) => Ok(Self(file)),
+            Err(TryLockError::WouldBlock) => Err(StoreError::Locked(directory.into())),
+            Err(TryLockError::Error(error)) => Err(error.into()),
+        }
+    }
+}
+
+impl Drop for LockedFile {
     /// Closing the file is not enough: a child process shares the lock between its fork and its exec.
     fn drop(&mut self) {
         let _ = self.0.unlock();
@@ -55,23 +75,34 @@ impl Drop for DirectoryLock {
 impl DirectoryLock {
     /// Creates an empty `store.json` if other files show that the directory holds a store.
     pub fn acquire(directory: &Path) -> Result<Self> {
-        if !holds_store(directory) {
+        if !holds_store(directory)? {
             return Err(StoreError::NotInitialized(directory.into()));
         }
-        // NFS grants an exclusive lock only on a descriptor that is open for writing.
-        let file = open_or_create(&directory.join(IDENTITY_FILE))
-            .map_err(|error| StoreError::from_directory(directory, format!("{IDENTITY_FILE}: {error}")))?;
-        match file.try_lock() {
-            Ok(()) => Ok(Self(file)),
-            Err(TryLockError::WouldBlock) => Err(StoreError::Locked(directory.into())),
-            Err(TryLockError::Error(error)) => Err(error.into()),
-        }
+        // NFS grants an exclusive lock only on a descriptor that is open for writing, which a directory's is not.
+        let directory_lock = match LockedFile::acquire(File::open(directory)?, directory) {
+            Err(StoreError::Io(_)) => None,
+            result => Some(result?),
+        };
+        let lock_file = |name| {
+            let file = open_or_create(&directory.join(name))
+                .map_err(|error| StoreError::from_directory(directory, format!("{name}: {error}")))?;
+            LockedFile::acquire(file, directory)
+        };
+        let identity_file = lock_file(IDENTITY_FILE)?;
+        Ok(Self { identity_file, _generation_file: lock_file(GENERATION_FILE)?, _directory: directory_lock })
     }
 }
 
-fn holds_store(directory: &Path) -> bool {
-    [IDENTITY_FILE, COPY_FILE].iter().any(|name| directory.join(name).exists())
-        || fs::read_dir(directory.join(SEGMENT_DIRECTORY)).is_ok_and(|mut entries| entries.next().is_some())
+fn holds_store(directory: &Path) -> Result<bool> {
+    let find_store = || {
+        io::Result::Ok(
+            directory.join(IDENTITY_FILE).try_exists()?
+                || directory.join(COPY_FILE).try_exists()?
+                || ignore_not_found(fs::read_dir(directory.join(SEGMENT_DIRECTORY)))?
+                    .is_some_and(|mut entries| entries.next().is_some()),
+        )
+    };
+    find_store().map_err(|error| StoreError::from_directory(directory, error))
 }
 
 impl Identity {
@@ -97,7 +128,7 @@ impl Identity {
     }
 
     pub fn create_store(directory: &Path, node: &str, role: &str) -> Result<()> {
-        if holds_store(directory) {
+        if holds_store(directory)? {
             return Err(StoreError::AlreadyInitialized(directory.into()));
         }
         fs::create_dir_all(directory.join(SEGMENT_DIRECTORY))
@@ -107,6 +138,7 @@ impl Identity {
             StoreError::from_directory(directory, format!("its file system cannot punch holes: {error}"))
         })?;
         fs::remove_file(probe_path)?;
+        remove_if_present(&directory.join(BINDING_FILE))?;
         let bytes = Self::new(node, role, Self::generate_nonce()).encode_file();
         write_file_atomically(&directory.join(COPY_FILE), &bytes)?;
         write_file_atomically(&directory.join(IDENTITY_FILE), &bytes)?;
@@ -143,7 +175,7 @@ impl Identity {
         let cause = match Self::read_file(directory, IDENTITY_FILE)? {
             Content::Valid(identity) => return Ok(identity),
             Content::Damaged(cause) => cause,
-            Content::Missing if holds_store(directory) => "it is missing".into(),
+            Content::Missing if holds_store(directory)? => "it is missing".into(),
             Content::Missing => return Err(StoreError::NotInitialized(directory.into())),
         };
         match Self::read_file(directory, COPY_FILE)? {
@@ -168,9 +200,10 @@ impl Identity {
                 write_file_atomically(&directory.join(name), &bytes)?;
             } else {
                 // Truncating first discards a block that the file system can no longer read.
-                lock.0.set_len(0)?;
-                lock.0.write_all_at(&bytes, 0)?;
-                lock.0.sync_all()?;
+                let LockedFile(file) = &lock.identity_file;
+                file.set_len(0)?;
+                file.write_all_at(&bytes, 0)?;
+                file.sync_all()?;
             }
         }
         Ok(())

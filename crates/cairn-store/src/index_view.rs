@@ -4,16 +4,18 @@
 use std::path::Path;
 
 use bytes::Bytes;
-use cairn_model::alias::{Alias, StreamId};
+use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::NodeId;
 use cairn_model::observation::ObservationId;
 use rusqlite::{Connection, OpenFlags};
 
+use crate::binding::Binding;
 use crate::config::StoreConfig;
 use crate::directory::{check_owner, measure_reserved_bytes};
-use crate::error::Result;
+use crate::error::{Result, ignore_not_found};
 use crate::identity::Identity;
+use crate::index::damage::{read_damaged_ranges, read_losses};
 use crate::index::migrations::needs_upgrade;
 use crate::index::read::read_entries;
 use crate::index::row::visit_rows;
@@ -49,13 +51,14 @@ pub struct ListedPayload {
 impl IndexView {
     /// Returns `None` if the directory has no index.
     pub fn open(directory: &Path) -> Result<Option<Self>> {
-        let has_file = |name| directory.join(name).metadata().is_ok_and(|metadata| metadata.len() > 0);
-        if !has_file(INDEX_FILE) {
+        let read_length = |name| ignore_not_found(directory.join(name).metadata().map(|metadata| metadata.len()));
+        if read_length(INDEX_FILE)? <= Some(0) {
             return Ok(None);
         }
         // By default, even a reader creates or updates the log's shared memory.
-        let is_shared = has_file(SHARED_MEMORY_FILE) && directory.join(LOG_FILE).exists();
-        let parameter = match (is_shared, has_file(LOG_FILE)) {
+        let log_bytes = read_length(LOG_FILE)?;
+        let is_shared = read_length(SHARED_MEMORY_FILE)? > Some(0) && log_bytes.is_some();
+        let parameter = match (is_shared, log_bytes > Some(0)) {
             (true, _) => "readonly_shm=1",
             (false, true) => "vfs=unix-none",
             (false, false) => "immutable=1",
@@ -73,6 +76,7 @@ impl IndexView {
     /// As [`Self::open`], but it refuses a directory that a start of the node in `config` would refuse.
     pub fn open_own(config: &StoreConfig) -> Result<Option<Self>> {
         check_owner(config, &Identity::read(&config.directory)?)?;
+        Binding::read_checked(config)?;
         Self::open(&config.directory)
     }
 
@@ -108,6 +112,15 @@ impl IndexView {
                 is_packed: row.is_packed(),
             });
         })
+    }
+
+    /// Returns the payloads that a start has found missing, or that the disk could not read.
+    pub fn list_lost_aliases(&self) -> Result<AliasSet> {
+        if !self.connection.table_exists(None, "losses")? {
+            return Ok(AliasSet::new());
+        }
+        let retained = read_damaged_ranges(&self.connection)?.into_iter().filter_map(|range| range.alias);
+        Ok(read_losses(&self.connection)?.into_iter().map(|loss| loss.alias).chain(retained).collect())
     }
 
     /// Passes the readable envelopes of `source` to `visit`: those of payloads, and then those of headers.

@@ -60,7 +60,7 @@ impl Inspector {
     /// Reads every held byte, and returns whether they match the id.
     pub fn verify_payload(&self, payload: &InspectedPayload) -> Result<bool> {
         match payload.row.verify_record(&self.records) {
-            Err(StoreError::Corrupt(_)) => Ok(false),
+            Err(error) if error.is_absent_record() || matches!(error, StoreError::Corrupt(_)) => Ok(false),
             result => result.map(|()| true),
         }
     }
@@ -72,7 +72,7 @@ impl Inspector {
 
     /// A store that was never opened has no index, and is empty.
     fn read_index<T: Default>(&self, read: impl FnOnce(&rusqlite::Connection) -> Result<T>) -> Result<T> {
-        if !self.directory.join(INDEX_FILE).exists() {
+        if !self.directory.join(INDEX_FILE).try_exists()? {
             return Ok(T::default());
         }
         read(&*IndexFile::without_checksums(&self.directory).open_reader()?.transaction()?)

@@ -9,6 +9,7 @@
 //! Every method that returns a `Result` may block on the disk. Callbacks must not call those methods.
 
 mod area_scan;
+mod binding;
 mod capacity;
 mod change;
 mod change_scan;
@@ -36,6 +37,7 @@ mod recovery;
 mod region;
 mod removal_log;
 mod repair;
+mod retention;
 mod scrub;
 mod segments;
 mod space;
@@ -49,9 +51,9 @@ pub use area_scan::{AreaScan, ItemSink, ScanFilter, ScannedItem, ScannedRow};
 pub use capacity::Capacity;
 pub use change_scan::{ChangeCandidate, ChangeRequest, ChangeScan, WatchedArea};
 pub use chunking::PayloadHasher;
-pub use config::{DurableStep, FaultInjector, Notice, ReadFaultInjector, StoreConfig};
+pub use config::{DurableStep, FaultInjector, Notice, OwnerFleet, ReadFaultInjector, StoreConfig};
 pub use error::StoreError;
-pub use extraction::{ExtractedRecord, Extraction};
+pub use extraction::{Extracted, Extraction};
 pub use headers::{HeaderArena, HeaderKey};
 pub use index::corrections::StoredCorrection;
 pub use index::tiles::Holding;

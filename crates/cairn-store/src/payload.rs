@@ -212,7 +212,7 @@ impl Store {
         if !self.must_quarantine(row, &error) {
             return error;
         }
-        let result = self.start_quarantine(row).recv();
+        let result = self.start_removal(row, &error).recv();
         result.ok().and_then(Result::err).unwrap_or(StoreError::Corrupt(row.location.alias))
     }
 
@@ -229,8 +229,8 @@ impl Store {
         Ok(removed_count)
     }
 
-    /// Returns whether `error`, from a read of `row`, removes the payload. A media error may be transient, so a sole
-    /// copy stays, and is reported as unreadable until the scrub has read it.
+    /// Returns whether `error`, from a read of `row`, removes the payload from the index. An I/O error may be transient,
+    /// and no peer can replace a sole copy. So that stays, and is reported as unreadable until a retry has read it.
     pub(crate) fn must_quarantine(&self, row: &PayloadRow, error: &StoreError) -> bool {
         let alias = row.location.alias;
         if matches!(error, StoreError::Io(_))
@@ -244,11 +244,18 @@ impl Store {
         error.is_unreadable_record()
     }
 
-    /// Submits the removal of `row`. The result is an error if it was not removed, as after its deletion.
+    /// Submits the removal of `row`, whose bytes are wrong. The result is an error if it was not removed, as after its
+    /// deletion.
     pub(crate) fn start_quarantine(&self, row: &PayloadRow) -> mpsc::Receiver<Result<()>> {
+        self.start_removal(row, &StoreError::Corrupt(row.location.alias))
+    }
+
+    /// As [`Self::start_quarantine`], after a read that failed with `error`.
+    pub(crate) fn start_removal(&self, row: &PayloadRow, error: &StoreError) -> mpsc::Receiver<Result<()>> {
         let (alias, size_bytes) = (row.location.alias, row.location.size_bytes);
         let (listener, (sender, receiver)) = (self.volume().listener.clone(), mpsc::channel());
-        self.submit_change(Change::Quarantine(row.clone()), move |result| {
+        let change = Change::Quarantine { row: row.clone(), is_corrupt: matches!(error, StoreError::Corrupt(_)) };
+        self.submit_change(change, move |result| {
             let _ = sender.send(result.map(|_| listener(Notice::Corrupted { alias, size_bytes })));
         });
         receiver

@@ -1,10 +1,13 @@
-//! The directory `quarantine/`, which keeps damaged bytes for the operator. Only the operator deletes its files.
+//! The directory `quarantine/`, which keeps damaged bytes for the operator. Only the operator deletes those; a start takes
+//! out the records that are intact.
 //!
 //! | File | Content |
 //! | --- | --- |
 //! | `STREAM-SEQUENCE` | The damaged record of that alias |
 //! | `unidentified-ADDRESS-RANDOM` | Bytes of a record whose head is destroyed |
 //! | `control-records-lost` | Nothing; an index rebuild could not read the node's control records |
+
+mod reader;
 
 use std::fs;
 use std::io::{self, Write};
@@ -15,7 +18,9 @@ use std::time::SystemTime;
 use cairn_model::alias::{Alias, StreamId};
 use parking_lot::Mutex;
 
+pub use self::reader::{QuarantineReader, QuarantinedRecord};
 use crate::directory::{replace_file, sync_directory, write_file_atomically};
+use crate::error::ignore_not_found;
 use crate::index::damage::DamagedRange;
 use crate::segments::Segments;
 
@@ -79,6 +84,20 @@ impl Quarantine {
 
     pub fn list_aliases(&self) -> Vec<Alias> {
         self.iter_files().filter_map(|(name, _)| parse_alias(&name)).collect()
+    }
+
+    /// Returns the files that hold bytes of records.
+    pub fn list_record_files(&self) -> io::Result<Vec<PathBuf>> {
+        let mut paths = Vec::new();
+        for entry in ignore_not_found(fs::read_dir(&self.path))?.into_iter().flatten() {
+            let path = entry?.path();
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            if parse_alias(&name).is_some() || (name.starts_with(UNIDENTIFIED_PREFIX) && path.extension().is_none()) {
+                paths.push(path);
+            }
+        }
+        paths.sort();
+        Ok(paths)
     }
 
     /// Returns the bytes beyond the directory's share of the reserve, as of the last summary. Payloads cannot use them.

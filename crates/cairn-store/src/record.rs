@@ -12,12 +12,14 @@ use cairn_model::envelope::{Envelope, MAX_ENVELOPE_BYTES};
 use cairn_model::item::CHUNK_BYTES;
 use cairn_model::storage::{StorageClass, StorageProfile};
 
+use crate::config::StoreConfig;
 use crate::error::{Result, StoreError};
 use crate::payload_store::PayloadStore;
 use crate::segments::{SECTOR_BYTES, Segments};
 
 /// Nonce (8), class (1), checksum (8) and envelope length (2).
 const PREFIX_BYTES: usize = 19;
+pub const MAX_PREFIX_BYTES: usize = PREFIX_BYTES + MAX_ENVELOPE_BYTES;
 const CLASS_OFFSET: usize = 8;
 /// Every other value means custody, so that damage to this byte cannot expose a sole copy to eviction.
 const CACHE_MARK: u8 = 0xCA;
@@ -93,10 +95,20 @@ pub struct RecordPrefix {
 impl RecordPrefix {
     /// Returns `None` unless `bytes` start with an intact prefix that was written at `address`.
     pub fn parse(address: u64, bytes: &[u8]) -> Option<Self> {
-        let mut rest = bytes.get(CLASS_OFFSET..).filter(|_| bytes.len() >= PREFIX_BYTES)?;
+        Self::parse_if(address, bytes, |checksum, envelope| compute_checksum(address, envelope) == checksum)
+    }
+
+    /// For a copy of a record at another `address`. Its checksum does not apply, so the caller verifies the signature.
+    pub fn parse_moved(address: u64, bytes: &[u8]) -> Option<Self> {
+        Self::parse_if(address, bytes, |_, _| true)
+    }
+
+    fn parse_if(address: u64, bytes: &[u8], is_intact: impl Fn(i64, &[u8]) -> bool) -> Option<Self> {
+        let mut rest =
+            bytes.get(CLASS_OFFSET..bytes.len().min(MAX_PREFIX_BYTES)).filter(|_| bytes.len() >= PREFIX_BYTES)?;
         let class = if rest.get_u8() == CACHE_MARK { StorageClass::Cache } else { StorageClass::Custody };
         let (checksum, envelope_bytes) = (rest.get_i64(), usize::from(rest.get_u16()));
-        let intact = rest.get(..envelope_bytes).filter(|envelope| compute_checksum(address, envelope) == checksum)?;
+        let intact = rest.get(..envelope_bytes).filter(|envelope| is_intact(checksum, envelope))?;
         let envelope = Envelope::parse(Bytes::copy_from_slice(intact)).ok()?;
         Some(Self { location: Location::new(&envelope, address), class, envelope })
     }
@@ -113,7 +125,7 @@ pub fn find_nonce(segments: Segments, profile: &StorageProfile, claimed_nonce: u
     let mut addresses = 0..records.segments.find_end_address()?;
     let mut record_counts = BTreeMap::<u64, usize>::new();
     while record_counts.values().sum::<usize>() < NONCE_SAMPLE_COUNT
-        && let Some((nonce, prefix)) = records.scan_prefixes(addresses.clone(), |nonce| nonce != 0)?
+        && let Some((nonce, prefix)) = records.scan_prefixes(addresses.clone(), |_, _| true, &mut Vec::new())?
     {
         if nonce == claimed_nonce {
             return Ok(nonce);
@@ -129,9 +141,14 @@ pub fn compute_checksum(address: u64, bytes: &[u8]) -> i64 {
     blake3::Hasher::new().update(&address.to_be_bytes()).update(bytes).finalize().as_bytes().as_slice().get_i64()
 }
 
+/// Returns whether a node of the store's fleet has signed the envelope.
+pub type SignatureCheck = Box<dyn Fn(&Envelope) -> bool + Send + Sync>;
+
 pub struct Records {
     pub segments: Segments,
     nonce: u64,
+    /// Lets a scan accept a record with another nonce, as one has that was written under an earlier `store.json`.
+    signature_check: Option<SignatureCheck>,
     /// A block where deletions must free whole blocks, and a sector in an archive.
     pub alignment_bytes: u64,
 }
@@ -139,19 +156,38 @@ pub struct Records {
 impl PayloadStore for Records {
     fn read_bytes(&self, addresses: Range<u64>) -> Result<Bytes> {
         let mut bytes = vec![0; (addresses.end - addresses.start) as usize];
-        self.segments.read_at(addresses.start, &mut bytes)?;
+        self.segments.read_written_bytes(addresses.start, &mut bytes)?;
         Ok(bytes.into())
     }
 }
 
 impl Records {
     pub fn new(segments: Segments, profile: &StorageProfile, nonce: u64) -> Self {
-        Self { segments, nonce, alignment_bytes: if profile.is_archive { SECTOR_BYTES } else { 4096 } }
+        let alignment_bytes = if profile.is_archive { SECTOR_BYTES } else { 4096 };
+        Self { segments, nonce, signature_check: None, alignment_bytes }
+    }
+
+    pub fn open_writable(config: &StoreConfig, nonce: u64) -> io::Result<Self> {
+        let fleet = config.fleet.clone();
+        let signature_check = config.owner_fleet.clone().map(|owner| -> SignatureCheck {
+            Box::new(move |envelope| envelope.verify(&fleet, &*owner.signer).is_ok())
+        });
+        Ok(Self { signature_check, ..Self::new(Segments::open_writable(config)?, &config.get_profile(), nonce) })
     }
 
     /// For reads at known locations, which need neither the nonce nor the alignment.
     pub fn open_for_lookup(data_directory: &Path) -> Self {
-        Self { segments: Segments::open_read_only(data_directory), nonce: 0, alignment_bytes: SECTOR_BYTES }
+        let segments = Segments::open_read_only(data_directory);
+        Self { segments, nonce: 0, signature_check: None, alignment_bytes: SECTOR_BYTES }
+    }
+
+    pub fn is_signed_by_fleet(&self, envelope: &Envelope) -> bool {
+        self.signature_check.as_ref().is_some_and(|check| check(envelope))
+    }
+
+    /// Returns the addresses of the segments whose files lack a part of `range`.
+    pub fn list_short_segments(&self, range: &Range<u64>) -> io::Result<Vec<Range<u64>>> {
+        self.segments.list_short_segments(range, self.alignment_bytes)
     }
 
     pub fn get_range(&self, location: &Location) -> Range<u64> {
@@ -186,40 +222,55 @@ impl Records {
         self.iter_aligned_words(window).any(|(_, word)| self.is_own_nonce(word))
     }
 
-    /// Returns the first intact prefix that starts in `range` with a nonce that `accepts_nonce`, and that nonce.
+    /// Returns the first intact prefix that starts in `range` and that `is_accepted` with its nonce, and that nonce. Adds
+    /// the sectors that it had to skip to `unreadable`.
     pub fn scan_prefixes(
         &self,
         mut range: Range<u64>,
-        accepts_nonce: impl Fn(u64) -> bool,
+        is_accepted: impl Fn(u64, &RecordPrefix) -> bool,
+        unreadable: &mut Vec<Range<u64>>,
     ) -> io::Result<Option<(u64, RecordPrefix)>> {
         while let Some(start) = self.find_aligned_data(range.clone())? {
             let scanned_bytes = SCAN_WINDOW_BYTES.min(range.end - start) as usize;
-            let mut window = vec![0; scanned_bytes + PREFIX_BYTES + MAX_ENVELOPE_BYTES];
-            self.segments.read_readable_sectors(start, &mut window)?;
-            for (offset, nonce) in self.iter_aligned_words(&window[..scanned_bytes]) {
-                if accepts_nonce(nonce)
-                    && let Some(prefix) = RecordPrefix::parse(start + offset as u64, &window[offset..])
-                {
-                    return Ok(Some((nonce, prefix)));
-                }
+            let mut window = vec![0; scanned_bytes + MAX_PREFIX_BYTES];
+            let mut skipped = self.segments.read_readable_sectors(start, &mut window)?;
+            let found = self.iter_aligned_words(&window[..scanned_bytes]).find_map(|(offset, nonce)| {
+                let prefix = (nonce != 0).then(|| RecordPrefix::parse(start + offset as u64, &window[offset..]))??;
+                is_accepted(nonce, &prefix).then_some((nonce, prefix))
+            });
+            // The caller goes on from the record, and so reads the later sectors again.
+            let end_address = found.as_ref().map_or(range.end, |(_, prefix)| prefix.location.address);
+            skipped.retain(|sectors| sectors.start < end_address);
+            unreadable.extend(skipped.into_iter().map(|sectors| sectors.start..sectors.end.min(end_address)));
+            if found.is_some() {
+                return Ok(found);
             }
             range.start = start + scanned_bytes as u64;
         }
         Ok(None)
     }
 
-    /// Returns the first intact prefix of this store that starts in `range`. Unreadable sectors are skipped.
-    pub fn find_prefix(&self, range: Range<u64>) -> io::Result<Option<RecordPrefix>> {
-        Ok(self.scan_prefixes(range, |nonce| self.is_own_nonce(nonce))?.map(|(_, prefix)| prefix))
+    /// As [`Self::scan_prefixes`], for the records of this store.
+    pub fn find_prefix(&self, range: Range<u64>, unreadable: &mut Vec<Range<u64>>) -> io::Result<Option<RecordPrefix>> {
+        let is_own =
+            |nonce, prefix: &RecordPrefix| self.is_own_nonce(nonce) || self.is_signed_by_fleet(&prefix.envelope);
+        Ok(self.scan_prefixes(range, is_own, unreadable)?.map(|(_, prefix)| prefix))
     }
 
-    /// Returns the first record inside `range` whose whole payload is intact. `range` starts on an aligned address.
-    pub fn find_whole_record(&self, mut range: Range<u64>) -> Result<Option<RecordHead>> {
-        while let Some(prefix) = self.find_prefix(range.clone())? {
+    /// Returns the first record inside `range` whose whole payload is intact. `range` starts on an aligned address. Adds
+    /// the addresses to `unreadable` where a media error may have hidden an earlier one.
+    pub fn find_whole_record(
+        &self,
+        mut range: Range<u64>,
+        unreadable: &mut Vec<Range<u64>>,
+    ) -> Result<Option<RecordHead>> {
+        while let Some(prefix) = self.find_prefix(range.clone(), unreadable)? {
+            let claimed = self.get_range(&prefix.location);
             // An incomplete record may be a stale one, inside which a newer record starts.
-            range.start = prefix.location.address + self.alignment_bytes;
-            if self.get_range(&prefix.location).end <= range.end {
+            range.start = claimed.start + self.alignment_bytes;
+            if claimed.end <= range.end {
                 match self.verify_unindexed(prefix) {
+                    Err(error) if error.is_media_error() => unreadable.push(claimed),
                     Err(error) if error.is_unreadable_record() => {}
                     result => return result.map(Some),
                 }
@@ -235,7 +286,7 @@ impl Records {
         let mut chunk = Vec::new();
         for offset in (0..location.size_bytes).step_by(CHUNK_BYTES as usize) {
             chunk.resize(CHUNK_BYTES.min(location.size_bytes - offset) as usize, 0);
-            self.segments.read_at(location.get_payload_address(offset), &mut chunk)?;
+            self.segments.read_written_bytes(location.get_payload_address(offset), &mut chunk)?;
             hashes.0.push(hash_chunk(&chunk, offset, location.size_bytes));
         }
         if hashes.compute_payload_hash() != prefix.envelope.header().payload_hash {

@@ -3,20 +3,23 @@
 //! 1. `probe` removes the rows whose records are gone.
 //! 2. Whole records in the `gaps`, the space that the index does not claim, are adopted.
 //! 3. `triage` decides what the other bytes in the gaps are. Partial payloads are adopted, and damaged bytes are copied
-//!    to the quarantine, or stay where they are if that fails.
+//!    to the quarantine. They stay where they are if that fails, as do bytes that could not be read.
 //! 4. The rest of the gaps is freed.
+//! 5. Intact records in the quarantine are adopted (`quarantined`).
 //!
 //! Rebuilding a damaged index is the same procedure, starting from an empty index and the `salvage` of the old one.
 
 mod gaps;
 mod probe;
+mod quarantined;
 mod salvage;
 mod triage;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
-use cairn_model::alias::AliasSet;
+use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::envelope::Envelope;
 use cairn_model::item::Item;
 use cairn_model::storage::{
@@ -24,10 +27,12 @@ use cairn_model::storage::{
 };
 use roaring::RoaringBitmap;
 
-use self::gaps::{Gaps, find_gaps, merge_ranges, subtract_ranges};
-use self::probe::find_rows_without_records;
+pub use self::gaps::merge_ranges;
+use self::gaps::{Gaps, find_gaps, subtract_ranges};
+use self::probe::{MissingRow, find_rows_without_records};
 pub use self::salvage::is_rebuild_unfinished;
-use self::salvage::{Salvage, finish_rebuild};
+use self::salvage::{Salvage, check_read_timeout, finish_rebuild};
+pub use self::triage::is_zero;
 use self::triage::{Finding, Triage};
 use crate::committer::Committer;
 use crate::config::StoreConfig;
@@ -35,7 +40,9 @@ use crate::directory::{Directory, read_generation};
 use crate::error::{Result, StoreError};
 use crate::index::INDEX_FILE;
 use crate::index::consistency::{check_consistency, check_structure};
-use crate::index::damage::{DamagedRange, clear_damaged_ranges, insert_damaged_range, insert_loss, read_losses};
+use crate::index::damage::{
+    DamagedRange, clear_damaged_ranges, insert_damaged_range, insert_loss, read_damaged_ranges, read_losses,
+};
 use crate::index::file::IndexFile;
 use crate::index::headers::read_restored_headers;
 use crate::index::item_row::ItemDecoder;
@@ -44,8 +51,8 @@ use crate::index::row::{PayloadRow, find_row, select_rows};
 use crate::index::streams::{read_changed_streams, read_live_alias_set, read_retired_item_count};
 use crate::index::write::{Durability, Index, IndexChange};
 use crate::packs::read_archive_state;
-use crate::record::{RecordHead, Records};
-use crate::segments::Segments;
+use crate::record::{Location, RecordHead, Records};
+use crate::retention::index_record;
 use crate::space::Allocator;
 use crate::upgrade::upgrade_index;
 use crate::volume::{Space, Volume};
@@ -78,18 +85,25 @@ pub struct RecoveredStore {
 
 pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result<RecoveredStore> {
     let directory = Directory::open(config, thoroughness != Thoroughness::Start)?;
-    let records = Records::new(Segments::open_writable(config), &directory.profile, directory.identity.nonce);
+    let records = Records::open_writable(config, directory.identity.nonce)?;
     records.segments.sync_names()?;
-    let mut index_file = IndexFile::detect_format(&config.directory);
+    let is_forced = thoroughness == Thoroughness::Rebuild;
+    let mut index_file = match IndexFile::detect_format(&config.directory) {
+        Err(error @ StoreError::IndexUnreadable(_)) => {
+            check_read_timeout(&config.directory, is_forced, &error)?;
+            IndexFile::with_checksums(&config.directory)
+        }
+        result => result?,
+    };
     let first_result = directory.retry_with_reserved_space(|is_disk_full| {
-        if thoroughness == Thoroughness::Rebuild {
+        if is_forced {
             return Err(StoreError::from_index_damage("the operator asked for a rebuild"));
         }
-        if is_rebuild_unfinished(&config.directory) {
+        if is_rebuild_unfinished(&config.directory)? {
             return Err(StoreError::from_index_damage("an earlier rebuild was interrupted"));
         }
         let was_opened = read_generation(&config.directory).is_some() || records.segments.find_end_address()? > 0;
-        if index_file.is_empty() && was_opened {
+        if index_file.is_empty()? && was_opened {
             return Err(StoreError::from_index_damage("it is missing"));
         }
         let has_evicted = upgrade_index(config, &directory, &records, &index_file, is_disk_full)?;
@@ -98,10 +112,10 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
         Recovery::new(config, &directory, &records, &index_file)?.recover_index(thoroughness, has_evicted)
     });
     let (recovered, rebuild_cause) = match first_result {
-        Err(StoreError::IndexDamaged(cause)) => {
+        Err(StoreError::IndexDamaged(cause) | StoreError::IndexUnreadable(cause)) => {
             tracing::warn!(%cause, "rebuilding the damaged index from the records");
             let rebuild_index = |_| {
-                let salvage = Salvage::prepare(&directory, &index_file, &records)?;
+                let salvage = Salvage::prepare(&directory, &index_file, &records, is_forced)?;
                 directory.write_identity()?;
                 index_file.delete_files()?;
                 Recovery::new(config, &directory, &records, &index_file)?.rebuild_index(&salvage)
@@ -110,11 +124,9 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
         }
         result => (result?, None),
     };
-    let Recovered { index, allocator, partials, retained_bytes, missing_count, state } = recovered;
-    directory.write_generation(index.state.generation);
-    if rebuild_cause.is_some() {
-        finish_rebuild(&config.directory)?;
-    }
+    let Recovered { index, allocator, partials, retained, unreadable, missing_count, state } = recovered;
+    directory.write_generation(index.state.generation, true);
+    finish_rebuild(&config.directory)?;
     directory.refill_reserved_space();
     directory.quarantine.read_summary();
     let zero_fill = ZeroFill::new(config.get_reserve_share_bytes() / 2);
@@ -123,14 +135,16 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
         Space { allocator, zero_fill, used_bytes: index.state.footprint_bytes - archive_state.packed_footprint_bytes };
     let volume = Arc::new(Volume::new(config, directory, records, space, index.state.scrub_cursor));
     volume.capacity.set_packed_totals(&archive_state);
-    volume.capacity.add_retained_bytes(retained_bytes);
+    volume.change_retained(|ranges| retained.into_iter().for_each(|range| ranges.insert_range(range, None)));
+    *volume.unreadable.lock() = unreadable;
     let mut partial_extents = BTreeMap::new();
     for (row, envelope) in partials {
         let extent = volume.register_extent(row.location, Some(envelope));
         extent.count_written_bytes(row.get_held_bytes());
         partial_extents.insert(row.location.alias, extent);
     }
-    let committer = Committer { index, volume, partials: partial_extents, undecided: Vec::new() };
+    let (undecided, pending_removals) = Default::default();
+    let committer = Committer { index, volume, partials: partial_extents, undecided, pending_removals };
     Ok(RecoveredStore { committer, index_file, state, rebuild_cause, missing_count })
 }
 
@@ -138,8 +152,10 @@ struct Recovered {
     index: Index,
     allocator: Allocator,
     partials: Vec<(PayloadRow, Envelope)>,
-    /// The damaged bytes that remain in the segments.
-    retained_bytes: u64,
+    /// The damaged or unreadable bytes that remain in the segments.
+    retained: Vec<DamagedRange>,
+    /// The id prefixes of the indexed sole copies whose heads gave a media error.
+    unreadable: BTreeMap<Alias, u64>,
     missing_count: usize,
     state: RestoredState,
 }
@@ -156,12 +172,14 @@ struct Recovery<'a> {
     directory: &'a Directory,
     records: &'a Records,
     index: Index,
+    /// What the index had in custody before its rebuild.
+    salvaged_custody: AliasSet,
 }
 
 impl<'a> Recovery<'a> {
     fn new(config: &'a StoreConfig, directory: &'a Directory, records: &'a Records, file: &IndexFile) -> Result<Self> {
         let index = Index::open(config, file, records)?;
-        Ok(Self { config, profile: directory.profile, directory, records, index })
+        Ok(Self { config, profile: directory.profile, directory, records, index, salvaged_custody: AliasSet::new() })
     }
 
     /// `has_evicted`: an upgrade has freed records whose rows remain.
@@ -175,17 +193,27 @@ impl<'a> Recovery<'a> {
         let (records, has_sole_copies) = (self.records, self.directory.profile.has_sole_copies);
         self.index.advance_generation_to_clock();
         // This commit also syncs any that a killed process left in the page cache, before space is freed on its word.
-        self.index.commit_change(Durability::Synced, |change| {
+        let unreadable = self.index.commit_change(Durability::Synced, |change| {
             change.start_epoch()?;
-            missing_rows.iter().try_for_each(|row| remove_missing_row(change, records, row, has_sole_copies))
+            let mut unreadable = BTreeMap::new();
+            for missing @ MissingRow { row, is_unreadable } in &missing_rows {
+                let is_in_custody = change.find_in_custody(&AliasSet::from_iter([row.location.alias]))?.is_some();
+                if *is_unreadable && has_sole_copies && is_in_custody && row.is_whole() {
+                    unreadable.insert(row.location.alias, row.id_prefix);
+                } else {
+                    remove_missing_row(change, records, missing, is_in_custody, has_sole_copies)?;
+                }
+            }
+            Ok(unreadable)
         })?;
-        if !missing_rows.is_empty() {
-            tracing::error!(payload_count = missing_rows.len(), "the segments lack records that the index listed");
+        let missing_count = missing_rows.len() - unreadable.len();
+        if missing_count > 0 {
+            tracing::error!(payload_count = missing_count, "the segments lack records that the index listed");
         }
         let recovery_address = self.index.state.recovery_address;
         let recovered =
             if is_repair { self.reclaim_gaps(0, recovery_address) } else { self.reclaim_gaps(recovery_address, 0) };
-        Ok(Recovered { missing_count: missing_rows.len(), ..recovered? })
+        Ok(Recovered { missing_count, unreadable, ..recovered? })
     }
 
     fn rebuild_index(mut self, salvage: &Salvage) -> Result<Recovered> {
@@ -194,6 +222,7 @@ impl<'a> Recovery<'a> {
             change.start_epoch()?;
             salvage.restore_tables(change)
         })?;
+        self.salvaged_custody = salvage.get_custody();
         self.reclaim_gaps(0, u64::MAX)
     }
 
@@ -214,44 +243,73 @@ impl<'a> Recovery<'a> {
         }
     }
 
-    /// Performs steps 2 to 4 on the gaps from `start_address` on. Those that start below `suspect_end` are suspect.
+    /// Performs steps 2 to 5 on the gaps from `start_address` on. Those that start below `suspect_end` are suspect.
     fn reclaim_gaps(mut self, start_address: u64, suspect_end: u64) -> Result<Recovered> {
         let records = self.records;
         let mut gaps = find_gaps(&self.index.connection, records, start_address)?;
-        if self.adopt_whole_records(&gaps)? > 0 {
+        let mut unreadable_addresses = Vec::new();
+        if self.adopt_whole_records(&gaps, &mut unreadable_addresses)? > 0 {
             gaps = find_gaps(&self.index.connection, records, start_address)?;
         }
-        let findings = self.examine_gaps(&gaps, suspect_end)?;
-        let mut retained = Vec::new();
+        let mut retained = self.list_absent_records()?;
+        let findings = self.examine_gaps(&gaps, &merge_addresses(&retained), suspect_end, unreadable_addresses)?;
         if !findings.is_empty() {
-            retained = self.apply_findings(findings)?;
+            retained.extend(self.apply_findings(findings)?);
             gaps = find_gaps(&self.index.connection, records, start_address)?;
         }
-        let retained_addresses = merge_ranges(retained.iter().map(|range| range.addresses.clone()).collect());
-        let end_address = gaps.end_address.max(self.index.state.recovery_address);
-        let mut allocator = Allocator::new(self.profile.is_archive, end_address);
-        for range in gaps.ranges.iter().flat_map(|gap| subtract_ranges(gap, &retained_addresses)) {
-            if records.segments.find_data(range.clone())?.is_some() {
-                records.segments.punch_hole(range.clone())?;
-            }
-            allocator.free_range(range);
-        }
+        let mut allocator = self.free_gaps(&gaps, &merge_addresses(&retained))?;
         self.replace_damaged_ranges(&retained)?;
+        self.adopt_quarantined_records(&mut allocator)?;
         let mut partials = Vec::new();
         for row in select_rows(&self.index.connection, "INDEXED BY partial_payloads WHERE chunks IS NOT NULL", [])? {
             let envelope = row.read_envelope(records)?;
             partials.push((row, envelope));
         }
         let state = self.read_state(&partials)?;
-        let retained_bytes = retained_addresses.iter().map(|range| range.end - range.start).sum();
-        Ok(Recovered { index: self.index, allocator, partials, retained_bytes, missing_count: 0, state })
+        // A record that is wholly in a missing file takes no space.
+        retained.retain(|range| !matches!(records.segments.find_data(range.addresses.clone()), Ok(None)));
+        let unreadable = BTreeMap::new();
+        Ok(Recovered { index: self.index, allocator, partials, retained, unreadable, missing_count: 0, state })
     }
 
-    /// Returns the number of whole records in `gaps`.
-    fn adopt_whole_records(&mut self, gaps: &Gaps) -> Result<usize> {
+    /// Returns the damaged ranges that reach into a missing or truncated file, unless their payloads are held again.
+    fn list_absent_records(&self) -> Result<Vec<DamagedRange>> {
+        let (connection, mut absent) = (&self.index.connection, Vec::new());
+        for range in read_damaged_ranges(connection)? {
+            let row = range.alias.map(|alias| find_row(connection, alias)).transpose()?.flatten();
+            if row.is_none_or(|row| !row.is_whole()) && !self.records.list_short_segments(&range.addresses)?.is_empty()
+            {
+                absent.push(range);
+            }
+        }
+        Ok(absent)
+    }
+
+    /// Frees `gaps`, apart from `retained_addresses`. The allocator leaves out each segment whose file lacks retained
+    /// bytes, so that restoring that file overwrites no newer record.
+    fn free_gaps(&self, gaps: &Gaps, retained_addresses: &[Range<u64>]) -> Result<Allocator> {
+        let (segments, mut short_segments) = (&self.records.segments, Vec::new());
+        for addresses in retained_addresses {
+            short_segments.extend(self.records.list_short_segments(addresses)?);
+        }
+        let short_segments = merge_ranges(short_segments);
+        let end_address = gaps.end_address.max(self.index.state.recovery_address);
+        let end_address = end_address.max(short_segments.last().map_or(0, |addresses| addresses.end));
+        let mut allocator = Allocator::new(self.profile.is_archive, end_address);
+        for range in gaps.ranges.iter().flat_map(|gap| subtract_ranges(gap, retained_addresses)) {
+            if segments.find_data(range.clone())?.is_some() {
+                segments.punch_hole(range.clone())?;
+            }
+            subtract_ranges(&range, &short_segments).into_iter().for_each(|range| allocator.free_range(range));
+        }
+        Ok(allocator)
+    }
+
+    /// Returns the number of whole records in `gaps`. Adds where a media error may have hidden one to `unreadable`.
+    fn adopt_whole_records(&mut self, gaps: &Gaps, unreadable: &mut Vec<Range<u64>>) -> Result<usize> {
         let (mut batch, mut found_count) = (Vec::new(), 0);
         for mut gap in gaps.ranges.iter().cloned() {
-            while let Some(head) = self.records.find_whole_record(gap.clone())? {
+            while let Some(head) = self.records.find_whole_record(gap.clone(), unreadable)? {
                 gap.start = self.records.get_range(&head.location).end;
                 batch.push(Adoption { head, chunks: None });
                 found_count += 1;
@@ -267,43 +325,49 @@ impl<'a> Recovery<'a> {
         Ok(found_count)
     }
 
-    fn adopt_records(&mut self, adoptions: Vec<Adoption>) -> Result<()> {
+    /// Returns the locations of the partial payloads that whole records have replaced. They have tombstones.
+    fn adopt_records(&mut self, mut adoptions: Vec<Adoption>) -> Result<Vec<Location>> {
         let (segments, fleet) = (&self.records.segments, &self.config.fleet);
-        for adoption in &adoptions {
-            segments.mark_dirty(self.records.get_range(&adoption.head.location))?;
+        for Adoption { head, .. } in &mut adoptions {
+            if head.class == StorageClass::Cache && self.salvaged_custody.contains(head.location.alias) {
+                self.records.mark_custody(&head.location)?;
+                head.class = StorageClass::Custody;
+            }
+            segments.mark_dirty(self.records.get_range(&head.location))?;
         }
         segments.sync_changes()?;
         self.index.commit_change(Durability::Synced, |change| {
             let mut tombstone = change.connection.prepare_cached("SELECT 1 FROM tombstones WHERE address = ?")?;
-            for Adoption { head: RecordHead { location, class, envelope, .. }, chunks } in adoptions {
-                if tombstone.exists([location.address as i64])? {
-                    continue;
-                }
-                if find_row(change.connection, location.alias)?.is_none() {
-                    change.insert_row(&envelope, &envelope.to_item(fleet), location.address, chunks, &fleet.model)?;
-                }
-                if class == StorageClass::Custody {
-                    change.set_class(&AliasSet::from_iter([location.alias]), class)?;
+            let mut replaced = Vec::new();
+            for Adoption { head, chunks } in adoptions {
+                if !tombstone.exists([head.location.address as i64])? {
+                    replaced.extend(index_record(change, &head, chunks, fleet)?.map(|row| row.location));
                 }
             }
-            Ok(())
+            Ok(replaced)
         })
     }
 
-    fn examine_gaps(&self, gaps: &Gaps, suspect_end: u64) -> Result<Vec<Finding>> {
-        let triage =
-            Triage::new(&self.index.connection, self.records, self.directory.profile.has_sole_copies, suspect_end)?;
+    fn examine_gaps(
+        &self,
+        gaps: &Gaps,
+        absent_addresses: &[Range<u64>],
+        suspect_end: u64,
+        unreadable_addresses: Vec<Range<u64>>,
+    ) -> Result<Vec<Finding>> {
+        let (connection, has_sole_copies) = (&self.index.connection, self.profile.has_sole_copies);
+        let triage = Triage::new(connection, self.records, has_sole_copies, suspect_end, unreadable_addresses)?;
         let mut findings = Vec::new();
-        for gap in &gaps.ranges {
+        for gap in gaps.ranges.iter().flat_map(|gap| subtract_ranges(gap, absent_addresses)) {
             let max_end_address = if gap.end == gaps.end_address { u64::MAX } else { gap.end };
-            triage.examine_gap(gap, max_end_address, &mut findings)?;
+            triage.examine_gap(&gap, max_end_address, &mut findings)?;
         }
         Ok(findings)
     }
 
-    /// Returns the damaged ranges that could not be copied to the quarantine.
+    /// Returns the ranges that could not be read, or copied to the quarantine.
     fn apply_findings(&mut self, findings: Vec<Finding>) -> Result<Vec<DamagedRange>> {
-        let (mut partials, mut damaged, mut losses) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut partials, mut damaged, mut unread, mut losses) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         for finding in findings {
             match finding {
                 Finding::Partial { head, chunks } => partials.push(Adoption { head: *head, chunks: Some(chunks) }),
@@ -311,12 +375,17 @@ impl<'a> Recovery<'a> {
                     damaged.push(range);
                     losses.extend(loss);
                 }
+                Finding::Unread { range, loss } => {
+                    tracing::error!(?range, "cannot read these bytes; they stay in the segments");
+                    unread.push(range);
+                    losses.extend(loss);
+                }
             }
         }
         self.adopt_records(partials)?;
         self.index.commit_change(Durability::Synced, |change| {
             losses.iter().try_for_each(|loss| insert_loss(change.connection, loss))?;
-            damaged.iter().try_for_each(|range| insert_damaged_range(change.connection, range))
+            damaged.iter().chain(&unread).try_for_each(|range| insert_damaged_range(change.connection, range))
         })?;
         damaged.retain(|range| {
             let result = self.directory.quarantine.copy_range(&self.records.segments, range);
@@ -326,7 +395,7 @@ impl<'a> Recovery<'a> {
             }
             result.is_err()
         });
-        Ok(damaged)
+        Ok([damaged, unread].concat())
     }
 
     /// Forgets the damaged ranges that have been freed, once their holes are durable.
@@ -382,23 +451,32 @@ impl<'a> Recovery<'a> {
     }
 }
 
-/// Removes `row`, and leaves its addresses to steps 2 to 4: a newer record may be there, so it gets no tombstone.
+fn merge_addresses(ranges: &[DamagedRange]) -> Vec<Range<u64>> {
+    merge_ranges(ranges.iter().map(|range| range.addresses.clone()).collect())
+}
+
+/// Removes the row, and leaves its addresses to steps 2 to 4: a newer record may be there, so it gets no tombstone.
 fn remove_missing_row(
     change: &mut IndexChange,
     records: &Records,
-    row: &PayloadRow,
+    MissingRow { row, is_unreadable }: &MissingRow,
+    is_in_custody: bool,
     has_sole_copies: bool,
 ) -> Result<()> {
     let alias = row.location.alias;
-    let is_in_custody = change.find_in_custody(&AliasSet::from_iter([alias]))?.is_some();
     change.delete_payload(row)?;
     if is_in_custody && has_sole_copies {
         insert_loss(change.connection, &LostPayload { alias, id_prefix: Some(row.id_prefix) })?;
     }
-    let addresses = records.get_range(&row.location);
-    if is_in_custody && records.segments.find_data(addresses.clone())?.is_some() {
+    let mut addresses = records.get_range(&row.location);
+    if !row.is_whole() {
+        // The last file may end in the chunks that were never written, and is not truncated for that.
+        let written_end = records.segments.find_end_address()?.max(row.get_held_end());
+        addresses.end = addresses.end.min(written_end.next_multiple_of(records.alignment_bytes));
+    }
+    if is_in_custody || *is_unreadable {
         insert_damaged_range(change.connection, &DamagedRange { addresses, alias: Some(alias) })?;
-    } else if !is_in_custody && addresses.start < change.state.recovery_address {
+    } else if addresses.start < change.state.recovery_address {
         // Only a tombstone makes a start free an address this low.
         change.insert_tombstone(&row.location)?;
     }

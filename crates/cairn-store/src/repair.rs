@@ -8,6 +8,7 @@ use cairn_model::storage::LostPayload;
 use parking_lot::Mutex;
 use rusqlite::Connection;
 
+use crate::binding::Binding;
 use crate::config::{Notice, StoreConfig};
 use crate::directory::{check_owner, read_generation};
 use crate::error::{Result, StoreError};
@@ -38,6 +39,7 @@ fn check_identity(config: &StoreConfig, problems: &mut Vec<String>) -> Result<()
     match Identity::read(&config.directory) {
         Ok(identity) => {
             check_owner(config, &identity)?;
+            let identity = Binding::read_checked(config)?.unwrap_or(identity);
             if identity.is_verified() {
                 let names = identity.list_differing_files(&config.directory);
                 problems.extend(names.into_iter().map(|name| format!("{name} is missing or damaged")));
@@ -57,8 +59,8 @@ pub fn check_directory(config: &StoreConfig) -> Result<RepairReport> {
     let mut report = RepairReport::default();
     check_identity(config, &mut report.problems)?;
     let records = Records::open_for_lookup(&config.directory);
-    let index_file = IndexFile::detect_format(&config.directory);
-    if index_file.is_empty() {
+    let index_file = IndexFile::detect_format(&config.directory)?;
+    if index_file.is_empty()? {
         if read_generation(&config.directory).is_some() || records.segments.find_end_address().is_ok_and(|end| end > 0)
         {
             report.problems.push("the index is missing".into());
@@ -77,6 +79,7 @@ pub fn check_directory(config: &StoreConfig) -> Result<RepairReport> {
     });
     match result {
         Err(StoreError::IndexDamaged(cause)) => report.problems.push(format!("the index is damaged: {cause}")),
+        Err(error @ StoreError::IndexUnreadable(_)) => report.problems.push(error.to_string()),
         result => result?,
     }
     Ok(report)
@@ -91,8 +94,8 @@ pub fn visit_indexed_packs(
     mut visit: impl FnMut(&StoredPack, DamageCounter) -> Result<()>,
 ) -> Result<()> {
     let _lock = DirectoryLock::acquire(&config.directory)?;
-    let index_file = IndexFile::detect_format(&config.directory);
-    if index_file.is_empty() {
+    let index_file = IndexFile::detect_format(&config.directory)?;
+    if index_file.is_empty()? {
         return Ok(());
     }
     let connection = index_file.open_reader()?;
@@ -108,7 +111,7 @@ fn describe_corrected_pages(page_count: u64) -> Option<String> {
 fn check_index(config: &StoreConfig, connection: &Connection) -> Result<()> {
     check_consistency(connection)?;
     let generation: i64 = connection.query_row("SELECT generation FROM state", [], |row| row.get(0))?;
-    if is_rebuild_unfinished(&config.directory) || Some(generation) < read_generation(&config.directory) {
+    if is_rebuild_unfinished(&config.directory)? || Some(generation) < read_generation(&config.directory) {
         return Err(StoreError::from_index_damage("it lacks commits, or is marked for a rebuild"));
     }
     Ok(())
@@ -121,7 +124,11 @@ pub fn repair_directory(config: &StoreConfig, forces_rebuild: bool) -> Result<Re
     {
         let _lock = DirectoryLock::acquire(&config.directory)?;
         check_identity(config, &mut problems)?;
-        problems.extend(describe_corrected_pages(IndexFile::detect_format(&config.directory).correct_pages(true)?));
+        match IndexFile::detect_format(&config.directory).and_then(|file| file.correct_pages(true)) {
+            // The recovery decides whether to wait for the disk.
+            Err(StoreError::IndexUnreadable(_)) => {}
+            result => problems.extend(describe_corrected_pages(result?)),
+        }
     }
     let corrupt_aliases = Arc::new(Mutex::new(Vec::new()));
     let listener_aliases = corrupt_aliases.clone();
@@ -142,7 +149,9 @@ pub fn repair_directory(config: &StoreConfig, forces_rebuild: bool) -> Result<Re
     store.request_all_checks()?;
     store.volume().scrub_cursor.store(0, Ordering::Relaxed);
     let verified_count = store.scrub_payloads(u64::MAX)?.verified_count;
-    problems.extend(corrupt_aliases.lock().iter().map(|alias| format!("the payload of alias {alias} was corrupt")));
+    problems.extend(
+        corrupt_aliases.lock().iter().map(|alias| format!("the payload of alias {alias} was corrupt or unreadable")),
+    );
     Ok(RepairReport {
         problems,
         verified_count,

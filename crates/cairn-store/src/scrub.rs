@@ -4,8 +4,7 @@ use std::sync::atomic::Ordering;
 
 use cairn_model::storage::get_allocated_bytes;
 
-use crate::error::Result;
-use crate::index::damage::read_damaged_ranges;
+use crate::error::{Result, StoreError};
 use crate::index::row::select_rows;
 use crate::packs::FIRST_PACKED_ADDRESS;
 use crate::quarantine::QuarantineSummary;
@@ -15,6 +14,7 @@ use crate::store::Store;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ScrubReport {
     pub verified_count: u64,
+    /// Payloads that the disk failed to read are not counted, so that a passing fault does not hasten the scrub.
     pub corrupt_count: u64,
     /// The footprint of the payloads that were read.
     pub read_bytes: u64,
@@ -26,7 +26,7 @@ pub struct ScrubReport {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct DamageReport {
     pub quarantine: QuarantineSummary,
-    /// Damaged bytes that could not be copied to the quarantine. They stay in the segments, and each start tries again.
+    /// Bytes that could not be read, or copied to the quarantine. They stay in the segments, and are read again.
     pub retained_bytes: u64,
     /// The id prefixes of the sole copies that are still indexed, but whose last read failed with a media error.
     pub unreadable_id_prefixes: Vec<u64>,
@@ -65,8 +65,10 @@ impl DamageReport {
         }
         if self.retained_bytes > 0 {
             let retained_bytes = self.retained_bytes;
-            warnings
-                .push(format!("{retained_bytes} damaged bytes could not be moved to quarantine/; each start retries"));
+            warnings.push(format!(
+                "{retained_bytes} unreadable or damaged bytes could not be moved to quarantine/; the node keeps them, \
+                 and retries"
+            ));
         }
         if !self.unreadable_id_prefixes.is_empty() {
             let unreadable_count = self.unreadable_id_prefixes.len();
@@ -81,6 +83,7 @@ impl Store {
     /// The removals of corrupt payloads share commits, so mass damage takes no sync per payload.
     pub fn scrub_payloads(&self, budget_bytes: u64) -> Result<ScrubReport> {
         let (volume, mut report, mut removals) = (self.volume(), ScrubReport::default(), Vec::new());
+        let mut retentions = Vec::new();
         while report.read_bytes < budget_bytes && !report.is_cycle_complete {
             let addresses = [volume.scrub_cursor.load(Ordering::Relaxed), FIRST_PACKED_ADDRESS.cast_signed()];
             let clauses = "WHERE address >= ? AND address < ? ORDER BY address LIMIT 1";
@@ -97,11 +100,13 @@ impl Store {
                     report.verified_count += 1;
                     volume.unreadable.lock().remove(&row.location.alias);
                 }
-                Err(error) if self.must_quarantine(&row, &error) => removals.push(self.start_quarantine(&row)),
+                Err(StoreError::Corrupt(_)) => removals.push(self.start_quarantine(&row)),
+                Err(error) if self.must_quarantine(&row, &error) => retentions.push(self.start_removal(&row, &error)),
                 Err(error) if error.is_unreadable_record() => {}
                 Err(error) => return Err(error),
             }
         }
+        Self::wait_for_removals(retentions)?;
         Ok(ScrubReport { corrupt_count: Self::wait_for_removals(removals)?, ..report })
     }
 
@@ -117,13 +122,10 @@ impl Store {
             }
         }
         let quarantine = volume.directory.quarantine.read_summary();
-        let retained_bytes = volume.capacity.get_retained_bytes();
-        let retained_ranges = if retained_bytes > 0 { self.read_index(read_damaged_ranges)? } else { Vec::new() };
-        let unidentified = retained_ranges.iter().filter(|range| range.alias.is_none());
         Ok(DamageReport {
             quarantine,
-            retained_bytes,
-            unidentified_addresses: unidentified.map(|range| range.addresses.start).collect(),
+            retained_bytes: volume.capacity.get_retained_bytes(),
+            unidentified_addresses: volume.retained.lock().list_unidentified_addresses(),
             unreadable_id_prefixes,
             has_sole_copies: volume.directory.profile.has_sole_copies,
         })

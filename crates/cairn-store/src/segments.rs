@@ -13,12 +13,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use lru::LruCache;
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek, statfs};
+use rustix::fs::{FallocateFlags, Mode, OFlags, SeekFrom, fallocate, openat, seek, statfs};
 use rustix::io::Errno;
 
 use crate::config::{DurableStep, FaultInjector, ReadFaultInjector, StoreConfig};
-use crate::directory::{open_or_create, sync_directory};
-use crate::error::is_media_error;
+use crate::error::{ignore_not_found, is_media_error};
 
 pub const SEGMENT_DIRECTORY: &str = "segments";
 /// A 200 GB satellite has 12 segments, which bounds both its open files and the syncs per group.
@@ -31,6 +30,18 @@ const MAX_CACHED_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(32).unwrap();
 
 pub fn punch_file(file: &File, offset: u64, length: u64) -> io::Result<()> {
     Ok(fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, length)?)
+}
+
+/// Fills `buffer` from `offset`, with zeros beyond the end of `file`. Returns whether the file had all of it.
+pub fn read_or_fill_zeros(file: &File, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<bool> {
+    while !buffer.is_empty() {
+        match file.read_at(buffer, offset)? {
+            0 => break,
+            length => (buffer, offset) = (&mut buffer[length..], offset + length as u64),
+        }
+    }
+    buffer.fill(0);
+    Ok(buffer.is_empty())
 }
 
 /// Makes nothing durable, and leaves any error for the next sync to report.
@@ -56,8 +67,14 @@ fn split_range(address: u64, length: usize) -> impl Iterator<Item = Piece> {
     })
 }
 
+fn format_file_name(segment: u64) -> String {
+    format!("{segment:08}")
+}
+
 pub struct Segments {
     directory: PathBuf,
+    /// Writable segments are opened through it, so that a renamed or detached directory keeps its own files.
+    directory_file: Option<File>,
     /// `None` makes the segments read-only.
     fault_injector: Option<FaultInjector>,
     read_fault_injector: Option<ReadFaultInjector>,
@@ -74,6 +91,7 @@ impl Segments {
     pub fn open_read_only(data_directory: &Path) -> Self {
         Self {
             directory: data_directory.join(SEGMENT_DIRECTORY),
+            directory_file: None,
             fault_injector: None,
             read_fault_injector: None,
             speculative_allocation: None,
@@ -83,18 +101,19 @@ impl Segments {
         }
     }
 
-    pub fn open_writable(config: &StoreConfig) -> Self {
+    pub fn open_writable(config: &StoreConfig) -> io::Result<Self> {
         let is_xfs = statfs(&config.directory).is_ok_and(|status| status.f_type == libc::XFS_SUPER_MAGIC);
-        Self {
+        Ok(Self {
+            directory_file: Some(File::open(config.directory.join(SEGMENT_DIRECTORY))?),
             fault_injector: Some(config.fault_injector.clone()),
             read_fault_injector: config.read_fault_injector.clone(),
             speculative_allocation: is_xfs.then(Mutex::default),
             ..Self::open_read_only(&config.directory)
-        }
+        })
     }
 
     fn get_path(&self, segment: u64) -> PathBuf {
-        self.directory.join(format!("{segment:08}"))
+        self.directory.join(format_file_name(segment))
     }
 
     /// Returns the file that holds `address`, and the offset there.
@@ -108,13 +127,17 @@ impl Segments {
 
     fn open_file(&self, segment: u64, may_create: bool) -> io::Result<Arc<File>> {
         let open_uncached = || {
-            let path = self.get_path(segment);
+            let Some(directory) = &self.directory_file else { return File::open(self.get_path(segment)).map(Arc::new) };
+            let open_with_flags = |flags| {
+                let flags = flags | OFlags::RDWR | OFlags::CLOEXEC;
+                io::Result::Ok(Arc::new(openat(directory, format_file_name(segment), flags, Mode::from(0o666))?.into()))
+            };
             if !may_create {
-                return File::options().read(true).write(self.fault_injector.is_some()).open(path).map(Arc::new);
+                return open_with_flags(OFlags::empty());
             }
             self.begin_step(DurableStep::CreateSegment)?;
-            let file = open_or_create(&path)?;
-            self.sync_names().map(|()| Arc::new(file))
+            let file = open_with_flags(OFlags::CREATE)?;
+            self.sync_names().map(|()| file)
         };
         self.cached_files.lock().try_get_or_insert(segment, open_uncached).cloned()
     }
@@ -122,54 +145,81 @@ impl Segments {
     /// Makes the directory entries of the segments durable.
     pub fn sync_names(&self) -> io::Result<()> {
         self.begin_step(DurableStep::SyncDirectory)?;
-        sync_directory(&self.directory)
+        self.directory_file.iter().try_for_each(File::sync_all)
+    }
+
+    fn inject_read_fault(&self, addresses: Range<u64>) -> io::Result<()> {
+        self.read_fault_injector.as_ref().map_or(Ok(()), |inject_fault| inject_fault(addresses))
     }
 
     /// Fills `buffer`. Like holes, the bytes beyond the end of a segment file and those of a missing one read as zeros.
-    pub fn read_at(&self, address: u64, buffer: &mut [u8]) -> io::Result<()> {
-        if let Some(inject_fault) = &self.read_fault_injector {
-            inject_fault(address..address + buffer.len() as u64)?;
-        }
+    /// Returns whether there were none of those.
+    pub fn read_at(&self, address: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        self.inject_read_fault(address..address + buffer.len() as u64)?;
+        let mut is_present = true;
         for piece in split_range(address, buffer.len()) {
-            let (mut rest, mut offset) = (&mut buffer[piece.bytes], piece.file_offset);
-            while !rest.is_empty() {
-                match self.open_file(piece.segment, false).and_then(|file| file.read_at(rest, offset)) {
-                    Ok(0) => break,
-                    Ok(length) => (rest, offset) = (&mut rest[length..], offset + length as u64),
-                    Err(error) if error.kind() == io::ErrorKind::NotFound => break,
-                    Err(error) => return Err(error),
+            let part = &mut buffer[piece.bytes];
+            match ignore_not_found(self.open_file(piece.segment, false))? {
+                Some(file) => is_present &= read_or_fill_zeros(&file, piece.file_offset, part)?,
+                None => {
+                    part.fill(0);
+                    is_present = false;
                 }
             }
-            rest.fill(0);
+        }
+        Ok(is_present)
+    }
+
+    /// Reads bytes that were written, and repeats the read once after a media error. Fails with
+    /// [`io::ErrorKind::UnexpectedEof`] if their file is missing or ends before them.
+    pub fn read_written_bytes(&self, address: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let is_present = match self.read_at(address, buffer) {
+            Err(error) if is_media_error(&error) => self.read_at(address, buffer)?,
+            result => result?,
+        };
+        if !is_present {
+            let cause = format!("the segment file of {} bytes at address {address} is missing or short", buffer.len());
+            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, cause));
         }
         Ok(())
     }
 
-    /// As [`Self::read_at`], but sectors that the disk cannot read become zeros. Returns whether there were none.
-    pub fn read_readable_sectors(&self, address: u64, buffer: &mut [u8]) -> io::Result<bool> {
+    /// As [`Self::read_at`], but sectors that the disk cannot read become zeros. Returns their addresses.
+    pub fn read_readable_sectors(&self, address: u64, buffer: &mut [u8]) -> io::Result<Vec<Range<u64>>> {
         match self.read_at(address, buffer) {
             Err(error) if is_media_error(&error) => {}
-            result => return result.map(|()| true),
+            result => return result.map(|_| Vec::new()),
         }
-        let (mut address, mut rest, mut is_readable) = (address, buffer, true);
+        let (mut address, mut rest, mut unreadable) = (address, buffer, Vec::<Range<u64>>::new());
         while !rest.is_empty() {
             let length = rest.len().min((SECTOR_BYTES - address % SECTOR_BYTES) as usize);
             let sector = rest.split_off_mut(..length).expect("length is at most that of the rest");
+            let end_address = address + length as u64;
             match self.read_at(address, sector) {
                 Err(error) if is_media_error(&error) => {
                     sector.fill(0);
-                    is_readable = false;
+                    let previous = unreadable.pop_if(|previous| previous.end == address);
+                    unreadable.push(previous.map_or(address, |previous| previous.start)..end_address);
                 }
-                result => result?,
+                result => drop(result?),
             }
-            address += length as u64;
+            address = end_address;
         }
-        Ok(is_readable)
+        Ok(unreadable)
     }
 
-    fn change_range(&self, range: Range<u64>, change: impl Fn(&File, &Piece) -> io::Result<()>) -> io::Result<()> {
+    /// Without `may_create`, it skips missing files: a new one would conflict with the file that the operator restores.
+    fn change_range(
+        &self,
+        range: Range<u64>,
+        may_create: bool,
+        change: impl Fn(&File, &Piece) -> io::Result<()>,
+    ) -> io::Result<()> {
         for piece in split_range(range.start, (range.end - range.start) as usize) {
-            let file = self.open_file(piece.segment, true)?;
+            let file = match self.open_file(piece.segment, may_create) {
+                Err(error) if !may_create && error.kind() == io::ErrorKind::NotFound => continue,
+                result => result?,
+            };
             change(&file, &piece)?;
             self.dirty_files.lock().entry(piece.segment).or_insert(file);
         }
@@ -179,7 +229,7 @@ impl Segments {
     pub fn write_at(&self, address: u64, bytes: &[u8]) -> io::Result<()> {
         self.begin_step(DurableStep::WriteSegment)?;
         let range = address..address + bytes.len() as u64;
-        self.change_range(range, |file, piece| {
+        self.change_range(range, true, |file, piece| {
             if let Some(length_lock) = &self.speculative_allocation {
                 let (_guard, end_offset) = (length_lock.lock(), piece.file_offset + piece.bytes.len() as u64);
                 if file.metadata()?.len() < end_offset {
@@ -211,12 +261,12 @@ impl Segments {
     /// Zeroes `range`, and returns its whole blocks to the file system.
     pub fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
         self.begin_step(DurableStep::PunchHole)?;
-        self.change_range(range, |file, piece| punch_file(file, piece.file_offset, piece.bytes.len() as u64))
+        self.change_range(range, false, |file, piece| punch_file(file, piece.file_offset, piece.bytes.len() as u64))
     }
 
     /// Includes `range`, which an earlier process wrote, in the next sync.
     pub fn mark_dirty(&self, range: Range<u64>) -> io::Result<()> {
-        self.change_range(range, |_, _| Ok(()))
+        self.change_range(range, false, |_, _| Ok(()))
     }
 
     /// Lets the disk work until [`Self::sync_changes`] is called.
@@ -259,12 +309,24 @@ impl Segments {
         Ok(None)
     }
 
-    /// Returns 0 for a file that is missing, or whose metadata the disk cannot read.
+    /// Returns 0 for a file that is missing.
     pub fn read_file_length(&self, segment: u64) -> io::Result<u64> {
-        match self.get_path(segment).metadata() {
-            Err(error) if error.kind() == io::ErrorKind::NotFound || is_media_error(&error) => Ok(0),
-            result => Ok(result?.len().min(SEGMENT_BYTES)),
+        let (path, address) = (self.get_path(segment), segment * SEGMENT_BYTES);
+        let metadata = ignore_not_found(self.inject_read_fault(address..address).and_then(|()| path.metadata()))
+            .map_err(|error| io::Error::new(error.kind(), format!("cannot examine {path:?}: {error}")))?;
+        Ok(metadata.map_or(0, |metadata| metadata.len().min(SEGMENT_BYTES)))
+    }
+
+    /// Returns all addresses of each segment whose file is missing, or ends a whole `alignment_bytes` before its part of
+    /// `range` does.
+    pub fn list_short_segments(&self, range: &Range<u64>, alignment_bytes: u64) -> io::Result<Vec<Range<u64>>> {
+        let mut short_segments = Vec::new();
+        for Piece { segment, file_offset, bytes } in split_range(range.start, (range.end - range.start) as usize) {
+            if self.read_file_length(segment)?.next_multiple_of(alignment_bytes) < file_offset + bytes.len() as u64 {
+                short_segments.push(segment * SEGMENT_BYTES..(segment + 1) * SEGMENT_BYTES);
+            }
         }
+        Ok(short_segments)
     }
 
     /// Returns the address after the last byte of the last segment file.
@@ -286,8 +348,11 @@ mod tests {
     fn ranges_cross_the_boundaries_of_more_segments_than_are_cached() {
         let directory = tempfile::tempdir().unwrap();
         fs::create_dir(directory.path().join(SEGMENT_DIRECTORY)).unwrap();
-        let segments =
-            Segments { fault_injector: Some(Arc::new(|_| Ok(()))), ..Segments::open_read_only(directory.path()) };
+        let segments = Segments {
+            directory_file: Some(File::open(directory.path().join(SEGMENT_DIRECTORY)).unwrap()),
+            fault_injector: Some(Arc::new(|_| Ok(()))),
+            ..Segments::open_read_only(directory.path())
+        };
         let addresses = (1..=40).map(|index| index * SEGMENT_BYTES - 4096);
         let expected: Vec<u8> = (0..8192).map(|index| (index % 251) as u8).collect();
         addresses.clone().for_each(|address| segments.write_at(address, &expected).unwrap());

@@ -64,7 +64,7 @@ pub fn upgrade_index(
     file: &IndexFile,
     may_evict: bool,
 ) -> Result<bool> {
-    if file.is_empty() {
+    if file.is_empty()? {
         return Ok(false);
     }
     let connection = file.open_writer()?;

@@ -9,16 +9,18 @@ use std::time::{Duration, Instant};
 use cairn_model::alias::Alias;
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::Fleet;
-use cairn_model::storage::get_allocated_bytes;
+use cairn_model::storage::{StorageClass, get_allocated_bytes};
 use parking_lot::{Condvar, Mutex, RwLock};
 
 use crate::capacity::{Capacity, CapacityMeter};
 use crate::config::{Notice, StoreConfig};
 use crate::directory::Directory;
 use crate::error::{Result, StoreError};
+use crate::index::damage::DamagedRange;
 use crate::packs::PackReader;
 use crate::record::{Location, Records};
 use crate::removal_log::RemovalLog;
+use crate::retention::RetainedRanges;
 use crate::space::Allocator;
 use crate::zero_fill::ZeroFill;
 
@@ -46,6 +48,7 @@ pub struct Volume {
     pub pack_reader: OnceLock<Arc<dyn PackReader>>,
     /// The id prefixes of sole copies whose last read failed with a media error.
     pub unreadable: Mutex<BTreeMap<Alias, u64>>,
+    pub retained: Mutex<RetainedRanges>,
     pub removals: RemovalLog,
     space_freed: Condvar,
     freed_count: AtomicU64,
@@ -101,6 +104,7 @@ impl Volume {
             capacity: CapacityMeter::new(config),
             pack_reader: OnceLock::new(),
             unreadable: Mutex::default(),
+            retained: Mutex::default(),
             removals: RemovalLog::default(),
             space_freed: Condvar::new(),
             freed_count: AtomicU64::new(0),
@@ -210,10 +214,25 @@ impl Volume {
     }
 
     /// Counts a whole record that has left the index, but must stay on the disk, against the capacity instead.
-    pub fn retain_damaged_record(&self, location: Location) {
-        let footprint_bytes = get_allocated_bytes(location.size_bytes);
-        self.space.lock().used_bytes -= footprint_bytes;
-        self.capacity.add_retained_bytes(footprint_bytes);
+    pub fn retain_record(&self, location: Location, class: StorageClass) {
+        self.space.lock().used_bytes -= get_allocated_bytes(location.size_bytes);
+        let range = DamagedRange { addresses: self.records.get_range(&location), alias: Some(location.alias) };
+        self.change_retained(|retained| retained.insert_range(range, Some(class)));
+    }
+
+    /// Reverses [`Self::retain_record`], and then frees the record if it `is_duplicate`.
+    pub fn restore_record(&self, location: Location, is_duplicate: bool) {
+        self.change_retained(|retained| retained.remove_addresses(&self.records.get_range(&location)));
+        self.space.lock().used_bytes += get_allocated_bytes(location.size_bytes);
+        if is_duplicate {
+            self.free_record(location);
+        }
+    }
+
+    pub fn change_retained(&self, change: impl FnOnce(&mut RetainedRanges)) {
+        let mut retained = self.retained.lock();
+        change(&mut retained);
+        self.capacity.set_retained_bytes(retained.get_total_bytes());
     }
 
     pub fn measure_capacity(&self) -> Capacity {
@@ -256,7 +275,7 @@ impl Volume {
 
     /// Schedules a rebuild of the index if `error` shows that it is damaged.
     pub fn report_index_damage(&self, error: &StoreError) {
-        if matches!(error, StoreError::IndexDamaged(_)) && self.directory.mark_index_damaged() {
+        if error.is_index_damage() && self.directory.mark_index_damaged() {
             tracing::error!(%error);
             (self.listener)(Notice::IndexDamaged);
         }

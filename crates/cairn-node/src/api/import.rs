@@ -4,9 +4,10 @@ use std::io;
 
 use axum::extract::Request;
 use axum::http::StatusCode;
+use cairn_model::alias::AliasSet;
 use cairn_model::fleet::Role;
 use cairn_model::frame::{FRAME_PREFIX_BYTES, Frame};
-use cairn_store::{ReceptionWriter, StoreError, StoredPayload};
+use cairn_store::{ReceptionWriter, Store, StoreError, StoredPayload};
 use futures_util::TryStreamExt;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::oneshot;
@@ -16,6 +17,7 @@ use super::Api;
 use super::openapi::Payload;
 use super::problem::{ApiError, ApiResult};
 use crate::put::build_stored_event;
+use crate::scrub::verify_payloads;
 use crate::{NodeError, NodeHandle};
 
 const BLOCK_BYTES: usize = 256 << 10;
@@ -43,7 +45,12 @@ pub async fn import_observation(api: Api, request: Request) -> ApiResult<StatusC
         return Err(ApiError::for_field("range", format!("{:?}", frame.range), "is not the whole payload"));
     }
     let receiver = node.clone();
-    let mut writer = node.run_on_store(move |_| receiver.begin_reception(frame)).await??;
+    let begin_reception = move |store: &Store| {
+        // The store discards the bytes of a payload that it lists, so a damaged copy must be found first.
+        verify_payloads(store, &AliasSet::from_iter([frame.envelope.alias()]))?;
+        receiver.begin_reception(frame)
+    };
+    let mut writer = node.run_on_store(begin_reception).await??;
     for offset in (0..size_bytes as usize).step_by(BLOCK_BYTES) {
         let block = read_exactly(&mut body, BLOCK_BYTES.min(size_bytes as usize - offset)).await?;
         writer = node.run_on_store(move |_| writer.write_bytes(&block).map(|()| writer)).await??;

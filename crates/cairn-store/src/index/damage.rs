@@ -14,6 +14,14 @@ pub struct DamagedRange {
     pub alias: Option<Alias>,
 }
 
+impl DamagedRange {
+    /// Returns the parts before and after `addresses`, which overlap this range.
+    pub fn subtract_addresses(&self, addresses: &Range<u64>) -> impl Iterator<Item = Self> + use<> {
+        let (parts, alias) = ([self.addresses.start..addresses.start, addresses.end..self.addresses.end], self.alias);
+        parts.into_iter().filter(|part| !part.is_empty()).map(move |addresses| Self { addresses, alias })
+    }
+}
+
 pub fn insert_loss(connection: &Connection, loss: &LostPayload) -> Result<()> {
     let sql = "INSERT INTO losses VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET id_prefix = ifnull(?3, id_prefix)";
     let parameters = (loss.alias.stream.0.cast_signed(), loss.alias.sequence, loss.id_prefix.map(u64::cast_signed));
@@ -46,17 +54,28 @@ pub fn insert_damaged_range(connection: &Connection, range: &DamagedRange) -> Re
     Ok(())
 }
 
+/// Removes `addresses` from the ranges that overlap them.
+pub fn remove_damaged_addresses(connection: &Connection, addresses: &Range<u64>) -> Result<()> {
+    let sql = "DELETE FROM damaged_ranges WHERE address < ? AND end_address > ? RETURNING *";
+    let parameters = [addresses.end, addresses.start].map(u64::cast_signed);
+    let ranges =
+        connection.prepare_cached(sql)?.query_and_then(parameters, decode_range)?.collect::<Result<Vec<_>>>()?;
+    let mut remainders = ranges.iter().flat_map(|range| range.subtract_addresses(addresses));
+    remainders.try_for_each(|range| insert_damaged_range(connection, &range))
+}
+
 pub fn clear_damaged_ranges(connection: &Connection) -> Result<()> {
     Ok(connection.execute_batch("DELETE FROM damaged_ranges")?)
 }
 
 /// Returns the ranges in order of address.
 pub fn read_damaged_ranges(connection: &Connection) -> Result<Vec<DamagedRange>> {
-    let decode_row = |row: &rusqlite::Row| {
-        let (start, end, stream, sequence): (i64, i64, Option<i64>, Option<u32>) = row.try_into()?;
-        let stream = stream.map(|stream| StreamId(stream.cast_unsigned()));
-        let alias = stream.zip(sequence).map(|(stream, sequence)| Alias { stream, sequence });
-        Ok(DamagedRange { addresses: start.cast_unsigned()..end.cast_unsigned(), alias })
-    };
-    connection.prepare("SELECT * FROM damaged_ranges ORDER BY address")?.query_and_then([], decode_row)?.collect()
+    connection.prepare("SELECT * FROM damaged_ranges ORDER BY address")?.query_and_then([], decode_range)?.collect()
+}
+
+fn decode_range(row: &rusqlite::Row) -> Result<DamagedRange> {
+    let (start, end, stream, sequence): (i64, i64, Option<i64>, Option<u32>) = row.try_into()?;
+    let stream = stream.map(|stream| StreamId(stream.cast_unsigned()));
+    let alias = stream.zip(sequence).map(|(stream, sequence)| Alias { stream, sequence });
+    Ok(DamagedRange { addresses: start.cast_unsigned()..end.cast_unsigned(), alias })
 }

@@ -2,9 +2,10 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags};
 
 use super::consistency::check_consistency;
@@ -12,11 +13,19 @@ use super::page_checksum::{PAGE_BYTES, PageState, seal_page, unseal_page};
 use super::vfs::{register_vfs, reserve_trailers};
 use super::{INDEX_FILE, LOG_FILE, SHARED_MEMORY_FILE};
 use crate::directory::{remove_if_present, sync_directory};
-use crate::error::{Result, StoreError, is_media_error};
+use crate::error::{Result, StoreError, ignore_not_found, is_media_error};
+use crate::upgrade::measure_available_bytes;
 
 const CONVERTED_FILE: &str = "index.sqlite.new";
 /// In the header of an SQLite database, the length of each page's trailer.
 const TRAILER_LENGTH_OFFSET: usize = 20;
+
+fn convert_read_error(error: io::Error) -> StoreError {
+    if is_media_error(&error) {
+        return StoreError::IndexUnreadable(error.to_string());
+    }
+    io::Error::new(error.kind(), format!("cannot read {INDEX_FILE}: {error}")).into()
+}
 
 #[derive(Clone)]
 pub struct IndexFile {
@@ -32,12 +41,20 @@ impl IndexFile {
         Self { directory: directory.into(), has_checksums: false }
     }
 
+    /// For an index whose first page the disk cannot read.
+    pub fn with_checksums(directory: &Path) -> Self {
+        Self { directory: directory.into(), has_checksums: true }
+    }
+
     /// Reads the first page to find whether pages have checksums. No connection of this process may be open.
-    pub fn detect_format(directory: &Path) -> Self {
+    pub fn detect_format(directory: &Path) -> Result<Self> {
         let mut page = [0; PAGE_BYTES];
-        let is_read = File::open(directory.join(INDEX_FILE)).and_then(|file| file.read_exact_at(&mut page, 0)).is_ok();
+        let is_read = match File::open(directory.join(INDEX_FILE)).and_then(|file| file.read_exact_at(&mut page, 0)) {
+            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => false,
+            result => result.map(|()| true).map_err(convert_read_error)?,
+        };
         let is_unsealed = is_read && page[TRAILER_LENGTH_OFFSET] == 0 && unseal_page(&mut page) == PageState::Damaged;
-        Self { directory: directory.into(), has_checksums: !is_unsealed }
+        Ok(Self { directory: directory.into(), has_checksums: !is_unsealed })
     }
 
     fn open_connection(&self, flags: OpenFlags) -> Result<Connection> {
@@ -50,7 +67,7 @@ impl IndexFile {
     }
 
     pub fn open_reader(&self) -> Result<Connection> {
-        if self.is_empty() {
+        if self.is_empty()? {
             return Err(StoreError::from_index_damage("it is missing"));
         }
         self.open_connection(OpenFlags::SQLITE_OPEN_READ_ONLY)
@@ -61,8 +78,15 @@ impl IndexFile {
         self.open_connection(OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.directory.join(INDEX_FILE).metadata().ok().is_none_or(|metadata| metadata.len() == 0)
+    /// Returns whether the file is missing or has no bytes.
+    pub fn is_empty(&self) -> Result<bool> {
+        let metadata = ignore_not_found(self.directory.join(INDEX_FILE).metadata()).map_err(convert_read_error)?;
+        Ok(metadata.is_none_or(|metadata| metadata.len() == 0))
+    }
+
+    /// Returns the device and the inode to which the index's path leads now.
+    pub fn read_file_id(&self) -> io::Result<(u64, u64)> {
+        self.directory.join(INDEX_FILE).metadata().map(|metadata| (metadata.dev(), metadata.ino()))
     }
 
     /// Replaces an index without checksums by a copy that has them. Checks it first, so that no damage gets a valid
@@ -93,7 +117,12 @@ impl IndexFile {
 
     fn write_sealed_copy(&self, path: &Path) -> Result<()> {
         let connection = self.open_writer()?;
+        // Closing would delete the log, whose blocks a start on a full disk reuses.
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
         check_consistency(&connection)?;
+        if measure_available_bytes(&self.directory) < self.directory.join(INDEX_FILE).metadata()?.len() {
+            return Err(io::Error::from(io::ErrorKind::StorageFull).into());
+        }
         connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?;
         reserve_trailers(&connection);
         // The absolute path cannot be mistaken for a `file:` URI.
@@ -112,7 +141,7 @@ impl IndexFile {
     /// Returns the number of pages with one wrong bit, and rewrites them if `is_repair`. Reads correct those only in
     /// memory. No connection of this process may be open.
     pub fn correct_pages(&self, is_repair: bool) -> Result<u64> {
-        if !self.has_checksums || self.is_empty() {
+        if !self.has_checksums || self.is_empty()? {
             return Ok(0);
         }
         let file = File::options().read(true).write(is_repair).open(self.directory.join(INDEX_FILE))?;

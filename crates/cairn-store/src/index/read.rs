@@ -1,5 +1,8 @@
 //! Read-only connections, and the reads that recovery and inspection share.
 
+use std::io;
+use std::time::Duration;
+
 use bytes::Bytes;
 use cairn_model::alias::{AliasSet, SEQUENCE_LIMIT, StreamId};
 use cairn_model::sequence_set::SequenceSet;
@@ -12,35 +15,54 @@ use crate::error::{Result, StoreError};
 /// Each connection takes two file descriptors, and has its own page cache.
 const MAX_CONNECTION_COUNT: usize = 8;
 const MAX_CACHE_BYTES: u64 = 2 << 20;
+/// A nested read would wait for its own thread.
+const FIRST_CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Connections that open on demand. In WAL mode they never wait for the writer.
 pub struct ConnectionPool {
     file: IndexFile,
+    /// That of the file which the writer has open.
+    file_id: (u64, u64),
     cache_bytes: u64,
     slots: [Mutex<Option<Connection>>; MAX_CONNECTION_COUNT],
 }
 
 impl ConnectionPool {
-    /// Opens the first connection, so that reads go on even if the process runs out of file descriptors.
+    /// Opens the first connection, so that reads go on even if no other one can be opened.
     pub fn new(file: IndexFile, cache_bytes: u64) -> Result<Self> {
-        let pool = Self { file, cache_bytes: cache_bytes.min(MAX_CACHE_BYTES), slots: Default::default() };
-        pool.run_read(|connection| Ok(connection.prepare("SELECT 1 FROM state")?.exists([])?))?;
+        let (file_id, cache_bytes) = (file.read_file_id()?, cache_bytes.min(MAX_CACHE_BYTES));
+        let pool = Self { file, file_id, cache_bytes, slots: Default::default() };
+        *pool.slots[0].lock() = Some(pool.open_connection()?);
         Ok(pool)
     }
 
     fn open_connection(&self) -> Result<Connection> {
+        if self.file.read_file_id()? != self.file_id {
+            return Err(io::Error::other("the path of the index leads to another file").into());
+        }
         let connection = self.file.open_reader()?;
         connection.execute_batch(&format!("PRAGMA cache_size = -{}", self.cache_bytes >> 10))?;
+        // SQLite opens the log at the first read.
+        connection.prepare("SELECT 1 FROM state")?.exists([])?;
         Ok(connection)
     }
 
+    /// A failure to open a connection says nothing about the index, so the read then waits for the first one.
     pub fn run_read<T>(&self, read: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
         let wait_for_slot = || self.slots[rand::random_range(0..MAX_CONNECTION_COUNT)].lock();
         let mut slot = self.slots.iter().find_map(Mutex::try_lock).unwrap_or_else(wait_for_slot);
-        match &*slot {
-            Some(connection) => read(connection),
-            None => read(slot.insert(self.open_connection()?)),
+        if slot.is_none() {
+            match self.open_connection() {
+                Ok(connection) => *slot = Some(connection),
+                Err(error) => {
+                    tracing::debug!(%error, "cannot open another reader of the index");
+                    drop(slot);
+                    slot =
+                        self.slots[0].try_lock_for(FIRST_CONNECTION_TIMEOUT).ok_or_else(|| io::Error::other(error))?;
+                }
+            }
         }
+        read(slot.as_ref().expect("the first slot always has a connection"))
     }
 }
 

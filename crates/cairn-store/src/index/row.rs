@@ -131,6 +131,12 @@ pub fn find_row(connection: &Connection, alias: Alias) -> Result<Option<PayloadR
     Ok(select_rows(connection, "WHERE stream = ? AND sequence = ?", (alias.stream.0 as i64, alias.sequence))?.pop())
 }
 
+/// Returns whether `row` has been neither deleted nor replaced since it was read.
+pub fn is_current_row(connection: &Connection, row: &PayloadRow) -> Result<bool> {
+    let current = find_row(connection, row.location.alias)?;
+    Ok(current.is_some_and(|current| (current.arrival, current.location) == (row.arrival, row.location)))
+}
+
 /// Returns the whole payloads whose ids start with `id_prefix`, in arrival order.
 pub fn find_whole_rows(connection: &Connection, id_prefix: u64) -> Result<Vec<PayloadRow>> {
     select_rows(connection, "WHERE id_prefix = ? AND chunks IS NULL ORDER BY arrival", [id_prefix as i64])

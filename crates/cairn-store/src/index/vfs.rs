@@ -94,7 +94,12 @@ unsafe extern "C" fn open_file(
 /// In both the database and its log, exactly the reads and writes of pages have the length `PAGE_BYTES`.
 unsafe extern "C" fn read_file(file: *mut ffi::sqlite3_file, buffer: *mut c_void, length: c_int, offset: i64) -> c_int {
     // SAFETY: the arguments are SQLite's own.
-    let code = unsafe { get_original_methods(file).xRead.unwrap()(file, buffer, length, offset) };
+    let read_bytes = || unsafe { get_original_methods(file).xRead.unwrap()(file, buffer, length, offset) };
+    let code = match read_bytes() {
+        // A media error may be transient, and would cost a rebuild.
+        ffi::SQLITE_IOERR_CORRUPTFS => read_bytes(),
+        code => code,
+    };
     if length as usize != PAGE_BYTES || ![ffi::SQLITE_OK, ffi::SQLITE_IOERR_SHORT_READ].contains(&code) {
         return code;
     }

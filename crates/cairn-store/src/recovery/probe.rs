@@ -18,12 +18,19 @@ use crate::segments::SEGMENT_BYTES;
 /// Reading this many heads takes about 2 s on a rotating disk.
 const SAMPLED_ROW_COUNT: u64 = 256;
 
+/// A row whose head could not be verified.
+pub struct MissingRow {
+    pub row: PayloadRow,
+    /// The read failed with a media error, so the record may be intact.
+    pub is_unreadable: bool,
+}
+
 /// `is_exhaustive` reads every head, for an index that may be older than the segments.
 pub fn find_rows_without_records(
     connection: &Connection,
     records: &Records,
     is_exhaustive: bool,
-) -> Result<Vec<PayloadRow>> {
+) -> Result<Vec<MissingRow>> {
     let Some(last_row) = find_row_below(connection, FIRST_PACKED_ADDRESS)? else { return Ok(Vec::new()) };
     let end_address = last_row.location.get_end_address();
     let start_address =
@@ -32,32 +39,28 @@ pub fn find_rows_without_records(
     let step_bytes = (end_address - start_address).div_ceil(SAMPLED_ROW_COUNT);
     for index in 1..=SAMPLED_ROW_COUNT {
         if let Some(row) = find_row_below(connection, start_address + index * step_bytes)?
-            && !has_head(records, &row)?
+            && let Some(MissingRow { row, .. }) = probe_head(records, row)?
         {
             suspect_segments.insert(row.location.address / SEGMENT_BYTES);
         }
     }
-    let mut missing_rows = BTreeMap::new();
+    let (mut missing_rows, mut probed_rows) = (BTreeMap::new(), Vec::new());
     for segment in start_address / SEGMENT_BYTES..end_address.div_ceil(SEGMENT_BYTES) {
         let addresses = segment * SEGMENT_BYTES..(segment + 1) * SEGMENT_BYTES;
         let file_end = addresses.start + records.segments.read_file_length(segment)?;
         if file_end < addresses.end {
             let crossing_row = find_row_below(connection, file_end)?.filter(|row| row.get_held_end() > file_end);
             let later_rows = select_range(connection, file_end..addresses.end)?;
-            missing_rows.extend(crossing_row.into_iter().chain(later_rows).map(|row| (row.arrival, row)));
+            let absent_rows = crossing_row.into_iter().chain(later_rows);
+            missing_rows.extend(absent_rows.map(|row| (row.arrival, MissingRow { row, is_unreadable: false })));
         }
         if is_exhaustive || suspect_segments.contains(&segment) {
-            for row in select_range(connection, addresses.start..file_end)? {
-                if !has_head(records, &row)? {
-                    missing_rows.insert(row.arrival, row);
-                }
-            }
+            probed_rows.extend(probe_heads(records, select_range(connection, addresses.start..file_end)?)?);
         }
     }
-    for row in select_rows(connection, "INDEXED BY partial_payloads WHERE chunks IS NOT NULL", [])? {
-        if !has_head(records, &row)? {
-            missing_rows.insert(row.arrival, row);
-        }
+    let partial_rows = select_rows(connection, "INDEXED BY partial_payloads WHERE chunks IS NOT NULL", [])?;
+    for missing in probed_rows.into_iter().chain(probe_heads(records, partial_rows)?) {
+        missing_rows.entry(missing.row.arrival).or_insert(missing);
     }
     Ok(missing_rows.into_values().collect())
 }
@@ -71,10 +74,17 @@ fn select_range(connection: &Connection, addresses: Range<u64>) -> Result<Vec<Pa
     select_rows(connection, "WHERE address >= ? AND address < ? ORDER BY address", parameters)
 }
 
-fn has_head(records: &Records, row: &PayloadRow) -> Result<bool> {
+fn probe_heads(records: &Records, rows: Vec<PayloadRow>) -> Result<Vec<MissingRow>> {
+    rows.into_iter().filter_map(|row| probe_head(records, row).transpose()).collect()
+}
+
+/// Returns `None` if the head is intact.
+fn probe_head(records: &Records, row: PayloadRow) -> Result<Option<MissingRow>> {
     match records.read_head(&row.location) {
-        Ok(_) => Ok(true),
-        Err(error) if error.is_unreadable_record() => Ok(false),
+        Ok(_) => Ok(None),
+        Err(error) if error.is_unreadable_record() => {
+            Ok(Some(MissingRow { row, is_unreadable: error.is_media_error() }))
+        }
         Err(error) => Err(error),
     }
 }

@@ -1,14 +1,18 @@
-//! What a rebuild takes from a damaged index: the control records, and which sole copies must be found again.
+//! What a rebuild takes from a damaged index: the control records, the custody, and the sole copies to find again.
 //!
 //! It is kept in the file `rebuild` from before the index is deleted until the new one is complete. A start that finds
 //! the file begins the rebuild again, so a crash during a rebuild loses nothing.
+//!
+//! A media error does not show that the control records are gone. The opening fails, until the error has lasted for
+//! [`UNREADABLE_INDEX_TIMEOUT`].
 
 use std::fs;
 use std::io;
 use std::path::Path;
+use std::time::Duration;
 
 use bytes::Bytes;
-use cairn_model::alias::{Alias, StreamId};
+use cairn_model::alias::{Alias, AliasSet, EncodedAliasSet, StreamId};
 use cairn_model::storage::LostPayload;
 use prost::Message;
 use rusqlite::Connection;
@@ -16,7 +20,7 @@ use rusqlite::Connection;
 use crate::directory::{
     DAMAGED_GENERATION, Directory, read_generation, remove_if_present, sync_directory, write_file_atomically,
 };
-use crate::error::{Result, StoreError};
+use crate::error::{Result, StoreError, ignore_not_found, is_media_error};
 use crate::index::damage::{DamagedRange, insert_damaged_range, insert_loss, read_losses};
 use crate::index::file::IndexFile;
 use crate::index::read::{read_alias_set, read_entries};
@@ -25,6 +29,9 @@ use crate::index::write::IndexChange;
 use crate::record::Records;
 
 const SALVAGE_FILE: &str = "rebuild";
+/// Empty. Its modification time is that of the first of the consecutive openings that could not read the index.
+const UNREADABLE_INDEX_FILE: &str = "unreadable-index";
+const UNREADABLE_INDEX_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Message)]
 struct Entry {
@@ -62,23 +69,58 @@ pub struct Salvage {
     entries: Vec<Entry>,
     #[prost(message, repeated, tag = "2")]
     sole_copies: Vec<SoleCopy>,
+    /// A record's own mark of custody may not have been written.
+    #[prost(message, optional, tag = "3")]
+    custody: Option<EncodedAliasSet>,
 }
 
-pub fn is_rebuild_unfinished(directory: &Path) -> bool {
-    directory.join(SALVAGE_FILE).exists()
+pub fn is_rebuild_unfinished(directory: &Path) -> io::Result<bool> {
+    directory.join(SALVAGE_FILE).try_exists()
 }
 
+/// Removes the files of a rebuild, after an opening that has succeeded.
 pub fn finish_rebuild(directory: &Path) -> io::Result<()> {
-    remove_if_present(&directory.join(SALVAGE_FILE))?;
-    sync_directory(directory)
+    for path in [SALVAGE_FILE, UNREADABLE_INDEX_FILE].map(|name| directory.join(name)) {
+        if path.try_exists()? {
+            remove_if_present(&path)?;
+            sync_directory(directory)?;
+        }
+    }
+    Ok(())
+}
+
+/// Refuses the directory, unless the rebuild `is_forced` or the index has been unreadable for long enough.
+pub fn check_read_timeout(directory: &Path, is_forced: bool, cause: &dyn std::fmt::Display) -> Result<()> {
+    let path = directory.join(UNREADABLE_INDEX_FILE);
+    if !path.try_exists()? {
+        write_file_atomically(&path, &[])?;
+    }
+    let age = path.metadata()?.modified()?.elapsed().unwrap_or_else(|future| future.duration());
+    let remaining = UNREADABLE_INDEX_TIMEOUT.saturating_sub(age);
+    if is_forced || remaining.is_zero() {
+        return Ok(());
+    }
+    let reason = format!(
+        "{cause}; check the disk, and start again. If the error lasts for {} s more, a start rebuilds the index without \
+         its control records; `cairn repair --rebuild-index` does that at once",
+        remaining.as_secs()
+    );
+    Err(StoreError::from_directory(directory, reason))
 }
 
 impl Salvage {
     /// Returns the salvage of an unfinished rebuild, or else takes it from `index_file` and makes it durable.
-    pub fn prepare(directory: &Directory, index_file: &IndexFile, records: &Records) -> Result<Self> {
+    pub fn prepare(directory: &Directory, index_file: &IndexFile, records: &Records, is_forced: bool) -> Result<Self> {
         let path = directory.path.join(SALVAGE_FILE);
-        if let Some(salvage) = fs::read(&path).ok().and_then(|bytes| Self::decode_file(&bytes)) {
-            return Ok(salvage);
+        match ignore_not_found(fs::read(&path)) {
+            Err(error) if is_media_error(&error) => {
+                check_read_timeout(&directory.path, is_forced, &format!("cannot read {SALVAGE_FILE}: {error}"))?;
+            }
+            result => {
+                if let Some(salvage) = result?.and_then(|bytes| Self::decode_file(&bytes)) {
+                    return Ok(salvage);
+                }
+            }
         }
         let connection = index_file.open_reader();
         let mut salvage = Self::default();
@@ -87,6 +129,11 @@ impl Salvage {
         {
             salvage.sole_copies = list_sole_copies(connection, records);
         }
+        if let Ok(connection) = &connection
+            && !directory.profile.is_archive
+        {
+            salvage.custody = read_alias_set(connection, "custody").ok().map(|custody| custody.to_encoded());
+        }
         if connection.as_ref().is_ok_and(|connection| has_lost_commits(connection, &directory.path)) {
             tracing::error!("the latest control records are lost");
             directory.quarantine.mark_control_records_lost()?;
@@ -94,8 +141,11 @@ impl Salvage {
         // The control records depend on each other, so a part of them is not used.
         match connection.and_then(|connection| read_entries(&connection)) {
             Ok(entries) => salvage.entries = entries.into_iter().map(|(key, value)| Entry { key, value }).collect(),
-            Err(error) if !matches!(error, StoreError::IndexDamaged(_)) => return Err(error),
+            Err(error) if !error.is_index_damage() => return Err(error),
             Err(error) => {
+                if matches!(error, StoreError::IndexUnreadable(_)) {
+                    check_read_timeout(&directory.path, is_forced, &error)?;
+                }
                 tracing::error!(%error, "the control records are lost");
                 directory.quarantine.mark_control_records_lost()?;
                 // They included the node's list of earlier losses.
@@ -112,6 +162,10 @@ impl Salvage {
     fn decode_file(bytes: &[u8]) -> Option<Self> {
         let (hash, body) = bytes.split_first_chunk::<32>()?;
         Self::decode(body).ok().filter(|_| blake3::hash(body) == *hash)
+    }
+
+    pub fn get_custody(&self) -> AliasSet {
+        self.custody.as_ref().and_then(|custody| custody.to_set().ok()).unwrap_or_default()
     }
 
     /// Fills an empty index. Indexing a whole payload then removes its loss.

@@ -2,10 +2,12 @@
 //!
 //! In an ordinary gap they are the remains of unfinished writes, unless they show damage that no crash can cause. In a
 //! **suspect** gap, where the index has lost rows, they count as acknowledged unless their head proves them to be cache.
+//! Nothing is known of bytes that gave a media error or lie in a missing file, so those stay where they are.
 //! Whatever is not returned as a [`Finding`] may be freed.
 
 use std::ops::Range;
 
+use cairn_model::alias::Alias;
 use cairn_model::chunk::get_chunk_indexes;
 use cairn_model::item::CHUNK_BYTES;
 use cairn_model::storage::{LostPayload, StorageClass};
@@ -18,7 +20,7 @@ use crate::index::damage::{DamagedRange, read_damaged_ranges};
 use crate::index::row::find_row;
 use crate::payload_store::PayloadStore;
 use crate::record::{RecordHead, RecordPrefix, Records};
-use crate::segments::SECTOR_BYTES;
+use crate::segments::{SECTOR_BYTES, SEGMENT_BYTES};
 
 const READ_BLOCK_BYTES: u64 = 64 << 10;
 
@@ -27,6 +29,8 @@ pub enum Finding {
     Partial { head: Box<RecordHead>, chunks: RoaringBitmap },
     /// Bytes that may have been acknowledged. `loss` is set if they were a sole copy whose head is intact.
     Damaged { range: DamagedRange, loss: Option<LostPayload> },
+    /// As `Damaged`, but not all of the record could be read, so it may be intact.
+    Unread { range: DamagedRange, loss: Option<LostPayload> },
 }
 
 /// The chunks of one record, by state.
@@ -35,8 +39,9 @@ struct ChunkStates {
     intact: RoaringBitmap,
     /// Has a chunk with both data and a zeroed sector, as a power loss during its write leaves.
     has_torn: bool,
-    /// Has a chunk that is unreadable, or wrong without any zeroed sector.
+    /// Has a chunk that is wrong without any zeroed sector.
     has_damaged: bool,
+    has_unreadable: bool,
 }
 
 /// What a range without an intact head holds.
@@ -44,6 +49,8 @@ struct ChunkStates {
 struct HeadlessBytes {
     /// From the first to the last block that is unreadable or not zero.
     addresses: Option<Range<u64>>,
+    /// The end of the last block that is not a hole. A payload may end in zeros.
+    data_end: u64,
     has_unreadable: bool,
     has_nonce: bool,
 }
@@ -58,9 +65,11 @@ pub struct Triage<'a> {
     damaged_addresses: Vec<Range<u64>>,
     tombstone_addresses: Vec<u64>,
     deleted_addresses: Vec<Range<u64>>,
+    /// Where the search for whole records met a media error; sorted and disjoint.
+    unreadable_addresses: Vec<Range<u64>>,
 }
 
-fn is_zero(bytes: &[u8]) -> bool {
+pub fn is_zero(bytes: &[u8]) -> bool {
     bytes.iter().fold(0, |bits, byte| bits | byte) == 0
 }
 
@@ -70,6 +79,7 @@ impl<'a> Triage<'a> {
         records: &'a Records,
         has_sole_copies: bool,
         suspect_end: u64,
+        unreadable_addresses: Vec<Range<u64>>,
     ) -> Result<Self> {
         let damaged_ranges = read_damaged_ranges(connection)?;
         let tombstones = read_tombstones(connection, records)?;
@@ -82,6 +92,7 @@ impl<'a> Triage<'a> {
             damaged_ranges,
             tombstone_addresses: tombstones.iter().map(|range| range.start).collect(),
             deleted_addresses: merge_ranges(tombstones),
+            unreadable_addresses: merge_ranges(unreadable_addresses),
         })
     }
 
@@ -89,7 +100,7 @@ impl<'a> Triage<'a> {
     pub fn examine_gap(&self, gap: &Range<u64>, max_end_address: u64, findings: &mut Vec<Finding>) -> Result<()> {
         let is_suspect = gap.start < self.suspect_end || !find_overlapping(&self.damaged_addresses, gap).is_empty();
         let mut address = gap.start;
-        while let Some(prefix) = self.records.find_prefix(address..gap.end)? {
+        while let Some(prefix) = self.records.find_prefix(address..gap.end, &mut Vec::new())? {
             let claimed = self.records.get_range(&prefix.location);
             self.examine_headless(address..claimed.start, is_suspect, findings)?;
             address = claimed.end.min(gap.end);
@@ -111,16 +122,26 @@ impl<'a> Triage<'a> {
         let is_sole_copy = self.has_sole_copies && is_custody;
         let row = find_row(self.connection, alias)?;
         let is_deleted = self.tombstone_addresses.binary_search(&addresses.start).is_ok();
-        if is_deleted || row.as_ref().is_some_and(|row| row.is_whole()) || !(is_suspect || is_sole_copy) {
+        let is_unread = self.has_failed_read(&addresses);
+        if is_deleted || row.as_ref().is_some_and(|row| row.is_whole()) || !(is_suspect || is_sole_copy || is_unread) {
             return Ok(None);
         }
         let loss = is_sole_copy.then(|| LostPayload { alias, id_prefix: Some(prefix.envelope.id().to_prefix()) });
+        let claimed = self.records.get_range(&prefix.location);
+        if is_suspect && is_custody && self.is_in_missing_file(claimed.end - 1)? {
+            return Ok(Some(Finding::Unread { range: DamagedRange { addresses: claimed, alias: Some(alias) }, loss }));
+        }
         let head = self.records.read_head(&prefix.location);
         let states = match &head {
             Ok(head) => self.read_chunk_states(head)?,
-            Err(error) if error.is_unreadable_record() => ChunkStates { has_torn: true, ..ChunkStates::default() },
+            Err(error) if error.is_unreadable_record() => {
+                ChunkStates { has_torn: true, has_unreadable: error.is_media_error(), ..ChunkStates::default() }
+            }
             Err(error) => return Err(error.clone()),
         };
+        if is_unread || states.has_unreadable {
+            return Ok(Some(Finding::Unread { range: DamagedRange { addresses, alias: Some(alias) }, loss }));
+        }
         // Where a hole was not yet durable, an unfinished write shows older bytes in place of zeros.
         let may_be_stale = !find_overlapping(&self.deleted_addresses, &addresses).is_empty();
         if !is_suspect && (!states.has_damaged || may_be_stale) {
@@ -134,6 +155,18 @@ impl<'a> Triage<'a> {
         Ok(is_custody.then_some(Finding::Damaged { range, loss }))
     }
 
+    fn has_failed_read(&self, addresses: &Range<u64>) -> bool {
+        !find_overlapping(&self.unreadable_addresses, addresses).is_empty()
+    }
+
+    fn is_in_missing_file(&self, address: u64) -> Result<bool> {
+        Ok(self.records.segments.read_file_length(address / SEGMENT_BYTES)? == 0)
+    }
+
+    fn has_whole_row(&self, alias: Option<Alias>) -> Result<bool> {
+        alias.map_or(Ok(false), |alias| Ok(find_row(self.connection, alias)?.is_some_and(|row| row.is_whole())))
+    }
+
     fn read_chunk_states(&self, head: &RecordHead) -> Result<ChunkStates> {
         let size_bytes = head.location.size_bytes;
         let mut states = ChunkStates::default();
@@ -141,8 +174,8 @@ impl<'a> Triage<'a> {
             let offset = index * CHUNK_BYTES;
             let address = head.location.get_payload_address(offset);
             let mut chunk = vec![0; CHUNK_BYTES.min(size_bytes - offset) as usize];
-            if !self.records.segments.read_readable_sectors(address, &mut chunk)? {
-                states.has_damaged = true;
+            if !self.records.segments.read_readable_sectors(address, &mut chunk)?.is_empty() {
+                states.has_unreadable = true;
             } else if head.hashes.verify_chunk(&chunk, offset, size_bytes) {
                 states.intact.insert(index);
             } else if !is_zero(&chunk) {
@@ -176,12 +209,22 @@ impl<'a> Triage<'a> {
         ranges.extend(unknown.into_iter().map(|addresses| DamagedRange { addresses, alias: None }));
         for mut range in ranges {
             let bytes = self.read_headless_bytes(range.addresses.clone())?;
-            // A put writes its head last and within one page, so a crash never leaves a part of one.
-            let is_damage = is_suspect || bytes.has_unreadable || (bytes.has_nonce && self.has_sole_copies);
-            if let Some(addresses) = bytes.addresses.filter(|_| is_damage) {
-                if range.alias.is_none() {
-                    range.addresses = addresses;
+            let Some(addresses) = bytes.addresses else { continue };
+            let is_unread = bytes.has_unreadable || self.has_failed_read(&range.addresses);
+            if range.alias.is_none() {
+                range.addresses = addresses.start..if is_unread { bytes.data_end } else { addresses.end };
+            }
+            let start = range.addresses.start;
+            if is_unread {
+                if !self.has_whole_row(range.alias)? {
+                    findings.push(Finding::Unread { range, loss: None });
                 }
+            } else if is_suspect && start > 0 && start % SEGMENT_BYTES == 0 && self.is_in_missing_file(start - 1)? {
+                // The head may be in that file. A range that reaches into it is kept until the file returns.
+                range.addresses = start - self.records.alignment_bytes..bytes.data_end;
+                findings.push(Finding::Unread { range, loss: None });
+            } else if is_suspect || (bytes.has_nonce && self.has_sole_copies) {
+                // A put writes its head last and within one page, so a crash never leaves a part of one.
                 findings.push(Finding::Damaged { range, loss: None });
             }
         }
@@ -192,8 +235,9 @@ impl<'a> Triage<'a> {
         let mut found = HeadlessBytes::default();
         while let Some(start) = self.records.find_aligned_data(addresses.clone())? {
             let mut block = vec![0; READ_BLOCK_BYTES.min(addresses.end - start) as usize];
-            let is_readable = self.records.segments.read_readable_sectors(start, &mut block)?;
+            let is_readable = self.records.segments.read_readable_sectors(start, &mut block)?.is_empty();
             addresses.start = start + block.len() as u64;
+            found.data_end = addresses.start;
             if !is_readable || !is_zero(&block) {
                 found.addresses.get_or_insert(start..start).end = addresses.start;
             }

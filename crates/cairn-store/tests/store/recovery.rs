@@ -16,20 +16,20 @@ use rand::prelude::*;
 
 use crate::support::*;
 
-const SEGMENT: &str = "segments/00000000";
-const SIZE_BYTES: u32 = 2 * CHUNK_BYTES + 900;
+pub const SEGMENT: &str = "segments/00000000";
+pub const SIZE_BYTES: u32 = 2 * CHUNK_BYTES + 900;
 
-fn create_sample(sequence: u32) -> Sample {
+pub fn create_sample(sequence: u32) -> Sample {
     Sample::new(sequence, SIZE_BYTES)
 }
 
-fn describe_loss(sequence: u32) -> LostPayload {
+pub fn describe_loss(sequence: u32) -> LostPayload {
     let sample = create_sample(sequence);
     LostPayload { alias: sample.alias(), id_prefix: Some(sample.envelope.id().to_prefix()) }
 }
 
 /// Returns a closed store with samples 0 to 3 in custody, and one control record.
-fn fill_disk(node: NodeId) -> Disk {
+pub fn fill_disk(node: NodeId) -> Disk {
     let disk = Disk::new(node);
     let store = disk.open_store();
     (0..4).for_each(|sequence| drop(put_sample(&store, &create_sample(sequence)).unwrap()));
@@ -39,26 +39,26 @@ fn fill_disk(node: NodeId) -> Disk {
 }
 
 /// Returns the addresses of the first byte of the record of `sequence`, and of its payload.
-fn locate_record(disk: &Disk, sequence: u32) -> (u64, u64) {
+pub fn locate_record(disk: &Disk, sequence: u32) -> (u64, u64) {
     let (inspector, sample) = (Inspector::open(disk.path()).unwrap(), create_sample(sequence));
     let payload = inspector.list_payloads().unwrap().into_iter().find(|payload| payload.alias == sample.alias());
     let payload_address = inspector.locate_byte(&payload.unwrap(), 0).1;
     (payload_address - 19 - 3 * 32 - sample.envelope.as_bytes().len() as u64, payload_address)
 }
 
-fn zero_sector(disk: &Disk, address: u64) {
+pub fn zero_sector(disk: &Disk, address: u64) {
     let file = fs::File::options().write(true).open(disk.path().join(SEGMENT)).unwrap();
     file.write_all_at(&[0; 512], address).unwrap();
 }
 
-fn delete_index(disk: &Disk) {
+pub fn delete_index(disk: &Disk) {
     for name in ["index.sqlite", "index.sqlite-wal", "index.sqlite-shm"] {
         let _ = fs::remove_file(disk.path().join(name));
     }
 }
 
 /// Makes the next start rebuild the index, as a read that meets a damaged page does.
-fn mark_index_damaged(disk: &Disk) {
+pub fn mark_index_damaged(disk: &Disk) {
     fs::write(disk.path().join("generation"), i64::MAX.to_be_bytes()).unwrap();
 }
 
@@ -69,12 +69,12 @@ fn fail_reads(disk: &mut Disk, sector: Range<u64>) {
     }));
 }
 
-fn check_samples(store: &Store, sequences: impl IntoIterator<Item = u32>) {
+pub fn check_samples(store: &Store, sequences: impl IntoIterator<Item = u32>) {
     sequences.into_iter().for_each(|sequence| check_sample(store, &create_sample(sequence)).unwrap());
 }
 
 /// Returns whether a file in the quarantine has the last chunks of the payload of `sequence`.
-fn is_in_quarantine(disk: &Disk, sequence: u32) -> bool {
+pub fn is_in_quarantine(disk: &Disk, sequence: u32) -> bool {
     let expected = create_sample(sequence).payload.split_off(CHUNK_BYTES as usize);
     let mut files = fs::read_dir(disk.path().join("quarantine")).unwrap();
     files.any(|entry| fs::read(entry.unwrap().path()).unwrap().windows(expected.len()).any(|bytes| bytes == expected))

@@ -11,13 +11,13 @@ use cairn_model::chunk::ChunkHashes;
 use cairn_model::envelope::Envelope;
 use cairn_model::frame::Frame;
 use cairn_model::transfer::TransferClass;
-use cairn_node::config::{Config, Scope};
-use cairn_node::fleet::CONFIG_FILE;
-use cairn_store::{ExtractedRecord, Extraction, IndexView, ListedPayload, scan_pack};
+use cairn_node::config::Scope;
+use cairn_store::{Extracted, Extraction, IndexView, ListedPayload, scan_pack};
 use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::sync::mpsc;
 
+use super::import_sources::find_data_directories;
 use crate::connection::{Connection, read_file};
 use crate::signals::run_until_signal;
 
@@ -45,7 +45,11 @@ enum Finding {
     Damage(String),
     /// The signed pages of an archive's manifest.
     #[cfg_attr(not(feature = "archive"), expect(dead_code))]
-    Manifest(Vec<Bytes>),
+    Manifest {
+        records: Vec<Bytes>,
+        /// Dropped once the station has answered. Only the manifest may list the sources of the observations.
+        _completion: std::sync::mpsc::Sender<()>,
+    },
     /// A data directory's index lists it, and its segments lack it.
     Absent(ListedPayload),
 }
@@ -69,8 +73,12 @@ struct Summary {
 }
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
-    let sources = arguments.sources.iter().map(|text| Source::parse(text)).collect::<Result<Vec<_>>>()?;
-    let mut summary = Summary::default();
+    let (mut sources, mut problems) = (Vec::new(), Vec::new());
+    for text in &arguments.sources {
+        sources.extend(Source::parse(text, &mut problems)?);
+    }
+    problems.iter().for_each(|problem| eprintln!("skipped: {problem}"));
+    let mut summary = Summary { problem_count: problems.len() as u64, ..Summary::default() };
     let result = arguments.connection.run_requests(Scope::Admin, async |client| {
         let status = client.get_status().await?;
         ensure!(status.role == Role::Station, "node {:?} is not a station", status.node);
@@ -112,22 +120,23 @@ enum Source {
 }
 
 impl Source {
-    fn parse(text: &str) -> Result<Self> {
+    /// Adds to `problems` what shows that the sources are not all that `text` stands for.
+    fn parse(text: &str, problems: &mut Vec<String>) -> Result<Vec<Self>> {
         let path = Path::new(text);
         if path.is_file() && path.extension().is_some_and(|extension| extension == "pack") {
-            return Ok(Self::PackFile(path.into()));
+            return Ok(vec![Self::PackFile(path.into())]);
         }
-        // A moved bundle's own `data` is a better guess than the absolute path that it had on its node.
-        let configured = Config::load(&path.join(CONFIG_FILE)).ok().map(|config| config.data_directory);
-        let mut candidates = [path.into(), path.join("data")].into_iter().chain(configured);
-        if let Some(directory) = candidates.find(|directory| Extraction::is_data_directory(directory)) {
-            return Ok(Self::DataDirectory(directory));
+        if path.is_dir() {
+            let directories = find_data_directories(path, problems).with_context(|| format!("cannot read {text}"))?;
+            if !directories.is_empty() {
+                return Ok(directories.into_iter().map(Self::DataDirectory).collect());
+            }
         }
         if !text.contains("://") && !path.join("packs").is_dir() {
             bail!("{text} is not a .pack file, or a directory with segments/, data/segments/ or packs/ in it");
         }
         #[cfg(feature = "archive")]
-        return Ok(Self::Archive(cairn_archive::Location::parse(text, Path::new(""), None, None)?));
+        return Ok(vec![Self::Archive(cairn_archive::Location::parse(text, Path::new(""), None, None)?)]);
         #[cfg(not(feature = "archive"))]
         bail!("{text} is an archive, and this executable was built without the Cargo feature `archive`");
     }
@@ -166,7 +175,12 @@ impl Source {
                 if !extracted.contains(payload.alias) {
                     let _ = send_finding(sender, Finding::Absent(payload));
                 }
-            })
+            })?;
+            for alias in index.list_lost_aliases()?.difference(extracted).iter() {
+                let _ =
+                    send_finding(sender, Finding::Damage(format!("{} has lost alias {alias}", directory.display())));
+            }
+            Ok(())
         });
         result.or_else(|error| {
             let damage = format!("the index of {} may list more observations: {error}", directory.display());
@@ -180,18 +194,23 @@ fn send_finding(sender: &FindingSender, finding: Finding) -> Result<()> {
 }
 
 fn read_data_directory(directory: &Path, extracted: &mut AliasSet, sender: &FindingSender) -> Result<()> {
-    let mut extraction = Extraction::open(directory)?;
-    while let Some(ExtractedRecord { envelope, payload }) = extraction.read_record()? {
-        extracted.insert(envelope.alias());
-        let finding = match payload {
-            Some(payload) => Finding::Observation { envelope: envelope.into(), payload },
-            None => {
+    let mut result = Ok(());
+    Extraction::new(directory).visit_records(|record| {
+        let finding = match record {
+            Extracted::Whole { envelope, payload } => {
+                extracted.insert(envelope.alias());
+                Finding::Observation { envelope: envelope.into(), payload }
+            }
+            Extracted::Damaged(envelope) => {
+                extracted.insert(envelope.alias());
                 Finding::Damage(format!("id {} in {} is incomplete or damaged", envelope.id(), directory.display()))
             }
+            Extracted::Unidentified(cause) => Finding::Damage(format!("in {}, {cause}", directory.display())),
         };
-        send_finding(sender, finding)?;
-    }
-    Ok(())
+        result = send_finding(sender, finding);
+        result.is_ok()
+    })?;
+    result
 }
 
 /// Sends every intact record, also of a damaged pack.
@@ -218,7 +237,10 @@ fn read_archive(location: cairn_archive::Location, sender: &FindingSender) -> Re
         send_finding(sender, Finding::Damage(error.to_string()))?;
     }
     if let Some(manifest) = search.manifest {
-        send_finding(sender, Finding::Manifest(cairn_node::fleet::pages::split_record_file(manifest.bytes)?))?;
+        let records = cairn_node::fleet::pages::split_record_file(manifest.bytes)?;
+        let (_completion, completed) = std::sync::mpsc::channel();
+        send_finding(sender, Finding::Manifest { records, _completion })?;
+        let _ = completed.recv();
     }
     for pack in packs.iter().rev() {
         match cairn_archive::read_pack(&bucket, &pack.hash) {
@@ -246,7 +268,7 @@ async fn import_findings<T: Send + 'static>(
     let import_finding = async |finding| match finding {
         Finding::Observation { envelope, payload } => import_observation(client, *envelope, payload).await,
         Finding::Damage(problem) => Ok(Outcome::Skipped(problem)),
-        Finding::Manifest(records) => match client.publish_records(records).await {
+        Finding::Manifest { records, _completion } => match client.publish_records(records).await {
             // Status 409: the station's manifest is newer.
             Err(error) if error.get_status() != Some(409) => Ok(Outcome::Skipped(format!("the manifest: {error}"))),
             _ => Ok(Outcome::ManifestOffered),
@@ -278,8 +300,9 @@ async fn import_findings<T: Send + 'static>(
     reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
+/// Returns whether the station serves the payload. Its index alone may list a copy that is damaged or gone.
 async fn is_held(client: &Client, id: &str) -> Result<bool> {
-    match client.get_observation(id).await {
+    match async { client.get_payload(&client.get_observation(id).await?.header).await }.await {
         Err(error) if error.get_status() == Some(404) => Ok(false),
         result => Ok(result.map(|_| true)?),
     }

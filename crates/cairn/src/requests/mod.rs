@@ -8,6 +8,7 @@ pub mod export;
 mod export_parquet;
 pub mod get;
 pub mod import;
+mod import_sources;
 pub mod intent;
 pub mod put;
 pub mod query;

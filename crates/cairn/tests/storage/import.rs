@@ -56,3 +56,66 @@ async fn a_station_that_is_rebuilt_from_an_archive_alone_applies_its_manifest() 
     assert!(run_on_bundle("import", &archive, &["--url", &north.url, "--token", &north.token]).0);
     assert_eq!(north.build_client().get_status().await.unwrap().manifest_number, expected_number);
 }
+
+/// Returns a running station without observations, and a robot's bundle whose data directory has some.
+fn prepare_import(directory: &Path) -> (NodeProcess, PathBuf) {
+    (NodeProcess::start(&copy_wiped_bundle("north", directory)), copy_bundle(RELEASE, "robot", directory))
+}
+
+fn run_import(source: &Path, station: &NodeProcess) -> (bool, String) {
+    run_on_bundle("import", source, &["--url", &station.url, "--token", &station.token])
+}
+
+/// Inverts the byte at `offset` from the start of the last record in the first segment.
+fn corrupt_last_record(data_directory: &Path, offset: usize) {
+    let path = data_directory.join("segments/00000000");
+    let mut bytes = fs::read(&path).unwrap();
+    let identity: serde_json::Value =
+        serde_json::from_slice(&fs::read(data_directory.join("store.json")).unwrap()).unwrap();
+    let nonce = identity["nonce"].as_u64().unwrap().to_be_bytes();
+    let start = bytes.windows(nonce.len()).rposition(|window| window == nonce).unwrap();
+    bytes[start + offset] ^= 0xFF;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn import_reads_the_configured_data_directory_and_fails_without_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let (north, robot) = prepare_import(directory.path());
+    let (disk, detached) = (directory.path().join("disk"), directory.path().join("detached"));
+    fs::rename(robot.join("data"), &detached).unwrap();
+    cairn_node::fleet::initialize_data_directory(&robot).unwrap();
+    let (is_success, output) = run_import(&robot, &north);
+    assert!(!is_success && output.contains("no node has run on"), "{output}");
+    edit_config(&robot, |config| config["data_directory"] = disk.to_str().unwrap().into());
+    let (is_success, output) = run_import(&robot, &north);
+    assert!(!is_success && output.contains("has no store of node"), "{output}");
+    fs::rename(detached, disk).unwrap();
+    let (is_success, output) = run_import(&robot, &north);
+    assert!(is_success && !output.contains("Imported 0 "), "{output}");
+}
+
+#[test]
+fn import_replaces_a_copy_that_the_station_lists_but_cannot_serve() {
+    let directory = tempfile::tempdir().unwrap();
+    let (north, robot) = prepare_import(directory.path());
+    assert!(run_import(&robot, &north).0);
+    corrupt_last_record(&directory.path().join("north/data"), 40);
+    let (is_success, output) = run_import(&robot, &north);
+    assert!(is_success && output.contains("Imported 1 "), "{output}");
+}
+
+#[test]
+fn import_reports_a_damaged_head_without_an_index_and_in_the_quarantine() {
+    let directory = tempfile::tempdir().unwrap();
+    let (north, robot) = prepare_import(directory.path());
+    corrupt_last_record(&robot.join("data"), 40);
+    ["", "-wal", "-shm"]
+        .iter()
+        .for_each(|suffix| drop(fs::remove_file(robot.join(format!("data/index.sqlite{suffix}")))));
+    let (is_success, output) = run_import(&robot, &north);
+    assert!(!is_success && output.contains("are in no record"), "{output}");
+    assert!(run_on_bundle("repair", &robot, &[]).0);
+    let (is_success, output) = run_import(&robot, &north);
+    assert!(!is_success && output.contains("is not signed"), "{output}");
+}

@@ -1,0 +1,87 @@
+//! `owner.json`, which binds a data directory to its node, fleet and nonce from its first opening on.
+//!
+//! A bundle ships `store.json`, so copying it again replaces that file. No bundle has this one.
+
+use std::fs;
+use std::io;
+use std::path::Path;
+
+use cairn_model::fleet::NodeId;
+use cairn_model::record::Record;
+use serde::{Deserialize, Serialize};
+
+use crate::config::{OwnerFleet, StoreConfig};
+use crate::directory::{check_owner, write_file_atomically};
+use crate::error::{Result, StoreError, ignore_not_found, is_media_error};
+use crate::identity::Identity;
+use crate::index_view::IndexView;
+
+pub const BINDING_FILE: &str = "owner.json";
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Binding {
+    node: String,
+    role: String,
+    /// [`OwnerFleet::hash`], in hexadecimal.
+    fleet: String,
+    nonce: u64,
+    checksum: String,
+}
+
+impl Binding {
+    pub fn new(identity: &Identity, fleet: &OwnerFleet) -> Self {
+        let (node, role, fleet) = (identity.node.clone(), identity.role.clone(), fleet.hash.to_string());
+        let binding = Self { node, role, fleet, nonce: identity.nonce, checksum: String::new() };
+        Self { checksum: binding.compute_checksum(), ..binding }
+    }
+
+    fn compute_checksum(&self) -> String {
+        blake3::hash(&Self { checksum: String::new(), ..self.clone() }.encode_file()).to_hex()[..16].into()
+    }
+
+    fn encode_file(&self) -> Vec<u8> {
+        [serde_json::to_vec(self).expect("every field has a JSON form"), b"\n".into()].concat()
+    }
+
+    /// Refuses the directory of another node or fleet. Returns the bound identity, or `None` if the file is missing or
+    /// damaged; the stored manifest then tells the fleet. No connection of this process to the index may be open.
+    pub fn read_checked(config: &StoreConfig) -> Result<Option<Identity>> {
+        let bytes = match ignore_not_found(fs::read(config.directory.join(BINDING_FILE))) {
+            Err(error) if is_media_error(&error) => None,
+            result => result?,
+        };
+        let binding = bytes.and_then(|bytes| serde_json::from_slice::<Self>(&bytes).ok());
+        let binding = binding.filter(|binding| binding.checksum == binding.compute_checksum());
+        let is_foreign = match (&config.owner_fleet, &binding) {
+            (None, _) => false,
+            (Some(fleet), Some(binding)) => binding.fleet != fleet.hash.to_string(),
+            (Some(fleet), None) => has_foreign_manifest(&config.directory, fleet)?,
+        };
+        if is_foreign {
+            let reason = "it belongs to another fleet; mount this node's disk, or give it an empty directory and run \
+                          `cairn fleet init-disk`";
+            return Err(StoreError::from_directory(&config.directory, reason));
+        }
+        let identity = binding.map(|binding| Identity::new(&binding.node, &binding.role, binding.nonce));
+        identity.iter().try_for_each(|identity| check_owner(config, identity))?;
+        Ok(identity)
+    }
+
+    pub fn write_file(&self, directory: &Path) -> io::Result<()> {
+        let (path, bytes) = (directory.join(BINDING_FILE), self.encode_file());
+        if fs::read(&path).is_ok_and(|stored| stored == bytes) { Ok(()) } else { write_file_atomically(&path, &bytes) }
+    }
+}
+
+/// Returns whether the index has operator records, of which the operator of `fleet` has signed none.
+fn has_foreign_manifest(directory: &Path, fleet: &OwnerFleet) -> Result<bool> {
+    let entries = match IndexView::open(directory).and_then(|index| index.map(|index| index.read_entries()).transpose())
+    {
+        // The recovery deals with it.
+        Err(error) if error.is_index_damage() => None,
+        result => result?,
+    };
+    let records = entries.into_iter().flatten().filter_map(|(_, value)| Record::parse(value).ok());
+    let mut operator_records = records.filter(|record| record.key.author == NodeId::OPERATOR).peekable();
+    Ok(operator_records.peek().is_some() && !operator_records.any(|record| record.verify(&*fleet.signer)))
+}

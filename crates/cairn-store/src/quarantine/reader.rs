@@ -1,0 +1,66 @@
+//! Finding the records in a file of the quarantine. They are no longer at the addresses that their checksums cover.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+
+use bytes::Bytes;
+
+use crate::record::{MAX_PREFIX_BYTES, RecordPrefix};
+use crate::recovery::is_zero;
+use crate::segments::{SECTOR_BYTES, read_or_fill_zeros};
+
+const WINDOW_BYTES: usize = 64 << 10;
+
+/// A record whose payload matches its envelope. Only its signature can show that the envelope is intact.
+pub struct QuarantinedRecord {
+    pub prefix: RecordPrefix,
+    pub payload: Bytes,
+    /// Where it is in the file.
+    pub offsets: Range<u64>,
+}
+
+pub struct QuarantineReader {
+    file: File,
+    file_bytes: u64,
+    next_offset: u64,
+    /// The bytes before `next_offset` include some that are not zero, and are in no returned record.
+    pub has_damaged_bytes: bool,
+}
+
+impl QuarantineReader {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let file = File::open(path)?;
+        Ok(Self { file_bytes: file.metadata()?.len(), file, next_offset: 0, has_damaged_bytes: false })
+    }
+
+    /// Returns the next record, or `None` at the end of the file.
+    pub fn read_record(&mut self) -> io::Result<Option<QuarantinedRecord>> {
+        let mut window = vec![0; WINDOW_BYTES + MAX_PREFIX_BYTES];
+        while self.next_offset < self.file_bytes {
+            read_or_fill_zeros(&self.file, self.next_offset, &mut window)?;
+            for start in (0..WINDOW_BYTES).step_by(SECTOR_BYTES as usize) {
+                if !is_zero(&window[start..][..SECTOR_BYTES as usize]) {
+                    if let Some(record) = self.read_next_payload(&window[start..])? {
+                        self.next_offset = record.offsets.end.next_multiple_of(SECTOR_BYTES);
+                        return Ok(Some(record));
+                    }
+                    self.has_damaged_bytes = true;
+                }
+                self.next_offset += SECTOR_BYTES;
+            }
+        }
+        Ok(None)
+    }
+
+    /// `bytes` are those from `next_offset` on. The copy may lack the zeros at the end of a payload.
+    fn read_next_payload(&self, bytes: &[u8]) -> io::Result<Option<QuarantinedRecord>> {
+        let Some(prefix) = RecordPrefix::parse_moved(self.next_offset, bytes) else { return Ok(None) };
+        let (location, mut payload) = (prefix.location, vec![0; prefix.location.size_bytes as usize]);
+        read_or_fill_zeros(&self.file, location.get_payload_address(0), &mut payload)?;
+        let is_intact = blake3::hash(&payload) == prefix.envelope.header().payload_hash;
+        let offsets = location.address..location.get_end_address();
+        Ok(is_intact.then(|| QuarantinedRecord { prefix, payload: payload.into(), offsets }))
+    }
+}
