@@ -1,6 +1,9 @@
 //! Results on standard output: tables for people, JSON for scripts.
 
-use std::io::{ErrorKind, Write};
+use std::fs::File;
+use std::io::{self, ErrorKind, Write};
+use std::os::fd::AsFd;
+use std::path::Path;
 
 use anyhow::Result;
 use comfy_table::{Table, presets};
@@ -38,6 +41,22 @@ pub fn write_stdout(bytes: &[u8]) -> Result<()> {
     match stdout.write_all(bytes).and_then(|()| stdout.flush()) {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
         result => Ok(result?),
+    }
+}
+
+/// Makes standard output durable, if it is a file.
+pub fn sync_stdout() -> io::Result<()> {
+    io::stdout().flush()?;
+    let file = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    if file.metadata()?.is_file() { file.sync_all() } else { Ok(()) }
+}
+
+/// Makes the entries of `directory` durable. An empty path is the working directory.
+pub fn sync_directory(directory: &Path) -> io::Result<()> {
+    match File::open(Path::new(".").join(directory)).and_then(|file| file.sync_all()) {
+        // A user may write to a directory without the right to open it, and some network file systems refuse the call.
+        Err(error) if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::InvalidInput) => Ok(()),
+        result => result,
     }
 }
 

@@ -15,6 +15,7 @@ use tempfile::NamedTempFile;
 
 use super::arguments::TimeArgument;
 use crate::connection::Connection;
+use crate::output::{sync_directory, sync_stdout};
 use crate::signals::run_until_signal;
 
 const PAGE_SIZE: usize = 1000;
@@ -99,24 +100,35 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     let path = arguments.output_path.as_deref().filter(|path| path.as_os_str() != "-");
     let format = arguments.format.map_or_else(|| path.map_or(Ok(Format::Csv), infer_format), Ok)?;
     let write_export = |output: &mut dyn Write| {
-        arguments.connection.run_requests(Scope::Read, async |client| {
+        let summary = arguments.connection.run_requests(Scope::Read, async |client| {
             run_until_signal(export_observations(client, &arguments, format, output)).await?.context("interrupted")
-        })
+        })?;
+        if let Some(directory) = &arguments.payload_directory {
+            sync_payload_names(directory).with_context(|| format!("cannot sync {}", directory.display()))?;
+        }
+        anyhow::Ok(summary)
     };
     let summary = match path {
         Some(path) => {
             ensure!(!path.exists(), "--output {} already exists", path.display());
             let mut file = create_temporary_file(path)?;
             let summary = write_export(&mut file)?;
-            file.persist_noclobber(path).with_context(|| format!("cannot write {}", path.display()))?;
+            let persist_file = || {
+                file.as_file().sync_all()?;
+                file.persist_noclobber(path)?;
+                sync_directory(&path.with_file_name(""))
+            };
+            persist_file().with_context(|| format!("cannot write {}", path.display()))?;
             summary
         }
-        None => match write_export(&mut std::io::stdout().lock()) {
-            Err(error) if error.downcast_ref().map(std::io::Error::kind) == Some(ErrorKind::BrokenPipe) => {
-                return Ok(());
+        None => {
+            match write_export(&mut std::io::stdout().lock()).and_then(|summary| Ok(sync_stdout().map(|()| summary)?)) {
+                Err(error) if error.downcast_ref().map(std::io::Error::kind) == Some(ErrorKind::BrokenPipe) => {
+                    return Ok(());
+                }
+                result => result?,
             }
-            result => result?,
-        },
+        }
     };
     let Summary { row_count, missing_payload_count, resume_cursor, is_partial, missing_count } = summary;
     if is_partial {
@@ -151,6 +163,18 @@ fn infer_format(path: &Path) -> Result<Format> {
 fn create_temporary_file(path: &Path) -> Result<NamedTempFile> {
     let file = tempfile::Builder::new().make_in(path.with_file_name(""), |path| std::fs::File::create_new(path));
     file.with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Makes durable the names of the payload files, and of the directories that an export may have created for them.
+fn sync_payload_names(directory: &Path) -> std::io::Result<()> {
+    let subdirectories = (0..=u8::MAX).map(|byte| directory.join(format!("{byte:02x}")));
+    for path in subdirectories.chain(directory.ancestors().map(Path::to_owned)) {
+        match sync_directory(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            result => result?,
+        }
+    }
+    Ok(())
 }
 
 async fn export_observations(
@@ -263,6 +287,8 @@ async fn download_payload(client: &Client, header: &Header, directory: &Path) ->
     let relative_path = format!("{}/{id}", &id[..2]);
     let path = directory.join(&relative_path);
     if tokio::fs::read(&path).await.is_ok_and(|payload| *blake3::hash(&payload).to_hex() == header.payload_hash) {
+        // Another program may have just written it.
+        tokio::fs::File::open(&path).await?.sync_all().await?;
         return Ok(Some(relative_path));
     }
     let payload = match client.get_payload(header).await {
@@ -274,6 +300,7 @@ async fn download_payload(client: &Client, header: &Header, directory: &Path) ->
         std::fs::create_dir_all(&subdirectory).with_context(|| format!("cannot create {}", subdirectory.display()))?;
         let mut file = create_temporary_file(&path)?;
         file.write_all(&payload)?;
+        file.as_file().sync_all()?;
         anyhow::Ok(file.persist(&path)?)
     };
     tokio::task::spawn_blocking(write_payload).await??;

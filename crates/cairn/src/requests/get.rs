@@ -9,7 +9,7 @@ use cairn_client::Observation;
 use cairn_node::config::Scope;
 
 use crate::connection::Connection;
-use crate::output::{Output, format_bytes, format_fields, format_variant, write_stdout};
+use crate::output::{Output, format_bytes, format_fields, format_variant, sync_directory, write_stdout};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -38,9 +38,11 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     })
 }
 
-/// Leaves either the whole payload or no file.
+/// Leaves either the whole payload, synced, or no file.
 fn write_new_file(path: &Path, payload: &[u8]) -> std::io::Result<()> {
-    File::create_new(path)?.write_all(payload).inspect_err(|_| drop(std::fs::remove_file(path)))
+    let mut file = File::create_new(path)?;
+    let result = file.write_all(payload).and_then(|()| file.sync_all());
+    result.and_then(|()| sync_directory(&path.with_file_name(""))).inspect_err(|_| drop(std::fs::remove_file(path)))
 }
 
 fn format_observation(Observation { header, state, superseded_by }: &Observation) -> String {

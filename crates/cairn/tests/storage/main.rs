@@ -2,6 +2,7 @@
 
 mod clients;
 mod downloads;
+mod export;
 mod full_disk;
 mod import;
 mod released;
