@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use cairn_core::config::{Policy, Tuning};
 use cairn_model::observation::MAX_PAYLOAD_BYTES;
 use serde::{Deserialize, Serialize};
@@ -206,12 +206,13 @@ impl Config {
     }
 
     fn parse(text: &str) -> Result<Self> {
-        let mut document = DeTable::parse(text)?;
+        let mut document = DeTable::parse(text).map_err(|error| describe_toml_error(error, text, &[]))?;
+        let mut secrets = Vec::new();
+        let tokens = document.get_ref().get("api").and_then(|api| api.get_ref().get("tokens"));
+        tokens.inspect(|tokens| collect_secrets(tokens.get_ref(), &mut secrets));
         let warnings = remove_unknown_tuning_keys(document.get_mut());
-        let config = Self::deserialize(toml::Deserializer::from(document)).map_err(|mut error| {
-            error.set_input(Some(text));
-            error
-        })?;
+        let config = Self::deserialize(toml::Deserializer::from(document))
+            .map_err(|error| describe_toml_error(error, text, &secrets))?;
         let config = Self { warnings, ..config };
         if let Err(error) = config.validate() {
             let document = DeValue::Table(DeTable::parse(text)?.into_inner());
@@ -273,6 +274,30 @@ impl Config {
         }
         Ok(())
     }
+}
+
+/// Appends each key and string in `value` that is long enough to be a secret, wherever a mistake has put it.
+fn collect_secrets(value: &DeValue, secrets: &mut Vec<String>) {
+    let mut add_text = |text: &str| secrets.extend((text.len() >= MIN_TOKEN_LENGTH).then(|| text.to_owned()));
+    match value {
+        DeValue::String(text) => add_text(text),
+        DeValue::Array(entries) => entries.iter().for_each(|entry| collect_secrets(entry.get_ref(), secrets)),
+        DeValue::Table(table) => {
+            table.keys().for_each(|key| add_text(key.get_ref()));
+            table.values().for_each(|entry| collect_secrets(entry.get_ref(), secrets));
+        }
+        _ => {}
+    }
+}
+
+/// The parser's own message quotes the line, which may have a secret, and reaches the log.
+fn describe_toml_error(mut error: toml::de::Error, text: &str, secrets: &[String]) -> anyhow::Error {
+    let line_number = text[..error.span().map_or(0, |span| span.start)].matches('\n').count() + 1;
+    error.set_input(None);
+    let hide_secret = |message: String, secret: &String| {
+        message.replace(&format!("{secret:?}"), "<secret>").replace(secret, "<secret>")
+    };
+    anyhow!("line {line_number}: {}", secrets.iter().fold(error.to_string(), hide_secret).trim_end().replace('\n', " "))
 }
 
 /// Releases add and remove these keys, and none affects custody, so an unknown one must not stop a node in the field.
@@ -345,6 +370,22 @@ tokens = [{ secret = "0123456789abcdef", scope = "write" }]
         let config = Config::parse(&text).unwrap();
         assert_eq!((config.tuning.typical_size_bytes, config.warnings.len()), (5.0, 2));
         assert!(config.warnings[0].contains("transition_weight") && config.warnings[1].contains("use_second_copies"));
+    }
+
+    #[test]
+    fn errors_quote_no_secret() {
+        for tokens in [
+            r#"[{ secret = "SECRET", scope = "Admin" }]"#,
+            r#"[{ secret = "SECRET" scope = "admin" }]"#,
+            r#"[{ secret = "admin", scope = "SECRET" }]"#,
+            r#"[{ SECRET = "admin" }]"#,
+            r#"["SECRET"]"#,
+            r#""SECRET""#,
+        ] {
+            let text = format!("{}tokens = {tokens}\n", MINIMAL.split("tokens").next().unwrap());
+            let message = format!("{:#}", Config::parse(&text.replace("SECRET", "0123456789abcdef")).unwrap_err());
+            assert!(message.contains("line 7") && !message.contains("0123456789abcdef"), "{message}");
+        }
     }
 
     #[test]

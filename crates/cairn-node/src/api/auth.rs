@@ -27,7 +27,7 @@ pub async fn authorize_request(api: Api, request: Request, next: Next) -> ApiRes
         _ => Scope::Write,
     };
     let holder = match get_bearer_secret(request.headers()) {
-        Some(secret) => api.tokens.find_holder(secret).await,
+        Some(secret) => api.tokens.find_holder(secret).await?,
         None => None,
     };
     let Some(Holder { name, scope }) = holder else {

@@ -5,16 +5,20 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
-use tokio::sync::Mutex;
+use axum::http::StatusCode;
+use tokio::sync::{Mutex, oneshot};
 
+use super::problem::{ApiError, ApiResult};
 use crate::config::{Config, Scope, Token};
+use crate::process::API_THREAD_NAME;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
-/// How long a slow disk may delay a request. The reload then finishes in the background.
-const RELOAD_TIMEOUT: Duration = Duration::from_millis(100);
+/// How long a slow disk may delay a request. The request is then refused, because its token may have been removed.
+const RELOAD_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Who has sent a request.
 #[derive(Clone, PartialEq)]
@@ -42,10 +46,7 @@ impl TokenSet {
     fn read_successor(&self, path: &Path) -> Self {
         let successor = match Config::load(path) {
             Ok(config) => Self::new(&config.api.tokens),
-            // A syntax error quotes its line, which may hold a secret, after the message's first line.
-            Err(error) => {
-                Self { holders: self.holders.clone(), problem: format!("{error:#}").lines().next().map(String::from) }
-            }
+            Err(error) => Self { holders: self.holders.clone(), problem: Some(format!("{error:#}")) },
         };
         if let Some(problem) = successor.problem.as_ref().filter(|_| successor.problem != self.problem) {
             tracing::error!(problem, "keeping the previous API tokens");
@@ -60,9 +61,8 @@ impl TokenSet {
 pub struct Tokens {
     current: Arc<ArcSwap<TokenSet>>,
     path: Option<PathBuf>,
-    checked_at: Mutex<Instant>,
-    /// Held by the reload in progress, so that a hung disk takes one thread at most.
-    reloading: Arc<Mutex<()>>,
+    /// When the last finished reload began. The one in progress holds the lock, so a hung disk takes one thread at most.
+    checked_at: Arc<Mutex<Instant>>,
 }
 
 impl Tokens {
@@ -70,15 +70,17 @@ impl Tokens {
         Self {
             current: Arc::new(ArcSwap::from_pointee(TokenSet::new(&config.api.tokens))),
             path: config.path.clone(),
-            checked_at: Mutex::new(Instant::now()),
-            reloading: Arc::default(),
+            checked_at: Arc::new(Mutex::new(Instant::now())),
         }
     }
 
-    pub async fn find_holder(&self, secret: &str) -> Option<Holder> {
-        self.reload_if_due().await;
+    pub async fn find_holder(&self, secret: &str) -> ApiResult<Option<Holder>> {
+        if !matches!(tokio::time::timeout(RELOAD_TIMEOUT, self.reload_if_due()).await, Ok(Ok(()))) {
+            let detail = format!("the node could not read api.tokens from node.toml within {RELOAD_TIMEOUT:?}");
+            return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, detail));
+        }
         let hash = blake3::hash(secret.as_bytes());
-        self.current.load().holders.iter().find(|(expected, _)| *expected == hash).map(|(_, holder)| holder.clone())
+        Ok(self.current.load().holders.iter().find(|(expected, _)| *expected == hash).map(|(_, holder)| holder.clone()))
     }
 
     /// Returns a warning for the status while the file is invalid. Any token may read that, so it quotes nothing.
@@ -89,20 +91,49 @@ impl Tokens {
         })
     }
 
-    async fn reload_if_due(&self) {
-        let Some(path) = &self.path else { return };
+    async fn reload_if_due(&self) -> anyhow::Result<()> {
+        let Some(path) = &self.path else { return Ok(()) };
+        let arrived_at = Instant::now();
         // Concurrent requests wait here, so that none passes with a token that the file no longer has.
-        let mut checked_at = self.checked_at.lock().await;
-        if checked_at.elapsed() < RELOAD_INTERVAL {
-            return;
+        let mut checked_at = self.checked_at.clone().lock_owned().await;
+        if arrived_at.duration_since(*checked_at) < RELOAD_INTERVAL {
+            return Ok(());
         }
-        *checked_at = Instant::now();
-        let Ok(permit) = self.reloading.clone().try_lock_owned() else { return };
-        let (current, path) = (self.current.clone(), path.clone());
-        let reload = tokio::task::spawn_blocking(move || {
+        let (current, path, (sender, reloaded)) = (self.current.clone(), path.clone(), oneshot::channel());
+        // The runtime's blocking threads may all be busy with the store.
+        thread::Builder::new().name(API_THREAD_NAME.into()).spawn(move || {
+            let started_at = Instant::now();
             current.store(Arc::new(current.load().read_successor(&path)));
-            drop(permit);
-        });
-        let _ = tokio::time::timeout(RELOAD_TIMEOUT, reload).await;
+            *checked_at = started_at;
+            sender.send(())
+        })?;
+        Ok(reloaded.await?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::fs::{CWD, Mode, mkfifoat};
+
+    use super::*;
+
+    /// Opening a FIFO blocks as a hung disk does, until something writes to it.
+    #[tokio::test]
+    async fn no_token_passes_while_the_file_is_being_read() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("node.toml");
+        mkfifoat(CWD, &path, Mode::RWXU).unwrap();
+        let config = Config { path: Some(path.clone()), ..Config::new("robot", 1 << 20) };
+        let (tokens, secret) = (Tokens::new(&config), &config.api.tokens[0].secret);
+        tokio::time::sleep(RELOAD_INTERVAL).await;
+        let result = tokens.find_holder(secret).await;
+        let edited = Config::new("robot", 1 << 20).to_toml().unwrap();
+        // The reload that the next request starts reads a plain file.
+        let fifo_path = path.with_extension("fifo");
+        std::fs::rename(&path, &fifo_path).unwrap();
+        std::fs::write(&path, &edited).unwrap();
+        std::fs::write(&fifo_path, &edited).unwrap();
+        assert!(result.is_err());
+        assert!(matches!(tokens.find_holder(secret).await, Ok(None)));
     }
 }
