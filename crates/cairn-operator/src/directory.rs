@@ -6,6 +6,7 @@
 mod changes;
 mod plans;
 mod pull;
+mod staging;
 
 use std::collections::HashSet;
 use std::fs::File;
@@ -21,7 +22,7 @@ use cairn_node::config::Config;
 use cairn_node::fleet::Keyring;
 use cairn_node::fleet::bundle::{CA_FILE, CERTIFICATE_FILE, CONFIG_FILE, KEY_FILE, MANIFEST_FILE, PLAN_FILE};
 use cairn_node::fleet::certificates::read_key;
-use cairn_node::fleet::files::{create_private_file, link_file, replace_file, replace_with};
+use cairn_node::fleet::files::{link_file, replace_file};
 use cairn_node::fleet::manifest::{FleetSettings, Manifest, MemberEntry};
 use cairn_node::fleet::pages::{FileVersion, PageSet, Section, encode_record_file, read_record_file};
 use cairn_node::fleet::slices::get_plan_audience;
@@ -57,7 +58,7 @@ pub struct Operator {
     manifest_pages: PageSet,
     plan_pages: PageSet,
     /// Two concurrent commands could otherwise give one index to two nodes.
-    _lock: Option<File>,
+    lock: Option<File>,
 }
 
 impl Operator {
@@ -82,6 +83,7 @@ impl Operator {
         operator.manifest_pages = read_record_file(&directory.join(MANIFEST_FILE), &operator.keyring)?;
         operator.plan_pages = read_record_file(&directory.join(PLAN_FILE), &operator.keyring)?;
         operator.manifest = Manifest::decode(&operator.manifest_pages)?;
+        operator.move_staged_bundles()?;
         Ok(operator)
     }
 
@@ -102,7 +104,7 @@ impl Operator {
             manifest: Manifest::default(),
             manifest_pages: PageSet::default(),
             plan_pages: PageSet::default(),
-            _lock: lock,
+            lock,
         })
     }
 
@@ -163,12 +165,12 @@ impl Operator {
         }
 
         // No certificate leaves the staging directory before the manifest has reserved its node index.
-        let staging = tempfile::tempdir_in(&self.directory)?;
+        let staging = self.create_staging_directory()?;
         let new_members = manifest.members[nodes.clone()].par_iter_mut().zip(nodes).zip(&enrolments);
-        new_members.try_for_each(|((member, index), Enrolment { role, config, .. })| {
-            let (node, directory) = (NodeId(index as u16), staging.path().join(&config.name));
+        let result = new_members.try_for_each(|((member, index), Enrolment { role, config, .. })| {
+            let (node, directory) = (NodeId(index as u16), staging.join(&config.name));
             std::fs::create_dir(&directory)?;
-            create_private_file(&directory.join(CONFIG_FILE), config.to_toml()?.as_bytes())?;
+            replace_file(&directory.join(CONFIG_FILE), config.to_toml()?.as_bytes())?;
             self.write_credentials(&directory, node, &append_key(member))?;
             self.write_slice(&directory, node, *role)?;
             let is_inside = config.data_directory.is_relative() && !config.data_directory.starts_with("..");
@@ -176,14 +178,14 @@ impl Operator {
                 Store::initialize(&directory.join(&config.data_directory), &config.name, *role)?;
             }
             anyhow::Ok(())
-        })?;
+        });
+        if result.is_err() {
+            return result.and(self.move_staged_bundles());
+        }
+        File::open(staging)?.sync_all()?;
         std::fs::create_dir_all(self.directory.join(BUNDLES_DIRECTORY))?;
         self.commit_manifest(manifest, self.choose_manifest_number())?;
-        enrolments.iter().try_for_each(|Enrolment { config, .. }| {
-            let directory = staging.path().join(&config.name);
-            self.link_shared_file(&directory, MANIFEST_FILE)?;
-            Ok(std::fs::rename(directory, self.get_bundle_directory(&config.name))?)
-        })
+        self.move_staged_bundles()
     }
 
     /// Returns the number that the next manifest gets.
@@ -243,15 +245,15 @@ impl Operator {
     }
 
     fn write_credentials(&self, bundle_directory: &Path, node: NodeId, key: &SigningKey) -> Result<()> {
-        write_bundle_file(&bundle_directory.join(KEY_FILE), encode_key(key)?.as_bytes())?;
+        replace_file(&bundle_directory.join(KEY_FILE), encode_key(key)?.as_bytes())?;
         let certificate = self.authority.issue_certificate(node, key)?;
-        write_bundle_file(&bundle_directory.join(CERTIFICATE_FILE), certificate.as_bytes())?;
+        replace_file(&bundle_directory.join(CERTIFICATE_FILE), certificate.as_bytes())?;
         self.link_shared_file(bundle_directory, CA_FILE)
     }
 
     fn write_slice(&self, bundle_directory: &Path, node: NodeId, role: Role) -> Result<()> {
         let slice = self.plan_pages.iter_section(Section::Plan, get_plan_audience(node, role));
-        write_bundle_file(&bundle_directory.join(PLAN_FILE), &encode_record_file(FileVersion::One, slice))
+        replace_file(&bundle_directory.join(PLAN_FILE), &encode_record_file(FileVersion::One, slice))
     }
 }
 
@@ -263,11 +265,6 @@ fn acquire_lock(path: &Path) -> Result<Option<File>> {
     };
     file.lock().with_context(|| format!("cannot lock {}", path.display()))?;
     Ok(Some(file))
-}
-
-/// Does not sync: a bundle is copied to its node before it is used, and can be issued again.
-fn write_bundle_file(path: &Path, content: &[u8]) -> Result<()> {
-    replace_with(path, |temporary| create_private_file(temporary, content))
 }
 
 fn append_key(member: &mut MemberEntry) -> SigningKey {

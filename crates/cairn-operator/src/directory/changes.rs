@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::fleet::{Area, Role};
@@ -45,15 +45,15 @@ impl Operator {
         self.write_credentials(&directory, self.manifest.find_node(name)?, &key)
     }
 
-    /// Exchanges the current key of `name` with the one that it replaced.
+    /// Returns to the key that the current one of `name` has replaced. Repeats go further back, and then round to the newest.
     pub fn restore_key(&mut self, name: &str) -> Result<()> {
         self.change_member(name, |member, number| {
-            let previous_key = member.keys.iter().nth_back(1);
-            let is_own = previous_key.is_some_and(|key| member.find_displaced_name(key).is_none());
-            let (true, [.., previous, current]) = (is_own, &mut member.keys[..]) else {
-                bail!("node {name:?} has no replaced key")
-            };
-            std::mem::swap(previous, current);
+            let (mut keys, mut own_keys): (Vec<_>, Vec<_>) =
+                member.keys.iter().cloned().partition(|key| member.find_displaced_name(key).is_some());
+            ensure!(own_keys.len() > 1, "node {name:?} has no replaced key");
+            own_keys.rotate_right(1);
+            keys.append(&mut own_keys);
+            member.keys = keys;
             member.key_number = number;
             Ok(())
         })

@@ -1,12 +1,13 @@
 //! The directory's relation to what a station has in force: checking that it descends from that, and catching up.
 
 use std::collections::HashSet;
-use std::path::Path;
+use std::fs::File;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use cairn_model::Timestamp;
 use cairn_model::fleet::NodeId;
-use cairn_model::plan::{Contact, ContactPlan};
+use cairn_model::plan::ContactPlan;
 use cairn_model::record::{Audience, Record};
 use cairn_node::fleet::bundle::{CA_FILE, MANIFEST_FILE, PLAN_FILE};
 use cairn_node::fleet::files::replace_file;
@@ -16,6 +17,7 @@ use cairn_node::fleet::slices::{decode_slice, descends_from, get_first_page, is_
 use cairn_node::fleet::{HeldPages, abbreviate_list};
 
 use super::Operator;
+use crate::contacts::write_plan;
 
 #[derive(Debug, Default)]
 pub struct PullReport {
@@ -34,9 +36,9 @@ pub struct PullReport {
 #[derive(Debug)]
 pub struct DroppedPlan {
     pub number: u64,
-    pub contacts: Vec<Contact>,
-    /// By [`NodeId`], as the directory had them before the pull.
-    pub node_names: Vec<String>,
+    /// The file that has its contacts, and the time from which that counts.
+    pub path: PathBuf,
+    pub start: jiff::Timestamp,
 }
 
 impl Operator {
@@ -126,11 +128,11 @@ impl Operator {
                 return Ok(());
             }
             if !descends_from(remote_page, local_page)? {
-                report.dropped_plan = Some(DroppedPlan {
-                    number: local_page.version,
-                    contacts: self.list_contacts()?,
-                    node_names: local.members.iter().map(|member| member.name.clone()).collect(),
-                });
+                let number = local_page.version;
+                let path = self.directory.join(format!("unpublished-plan-{number}.csv"));
+                let start = write_plan(&path, &self.list_contacts()?, |node| &local.members[node.index()].name)?;
+                File::open(&path)?.sync_all()?;
+                report.dropped_plan = Some(DroppedPlan { number, path, start });
             }
         }
         let plan = ContactPlan::new(decode_slice(remote_pages, Audience::Stations)?);

@@ -186,3 +186,15 @@ fn undos_survive_a_pull_from_a_station_that_saw_neither_the_changes_nor_the_undo
         assert_eq!(report.pulled_changes, Vec::<String>::new());
     }
 }
+
+#[test]
+fn pull_itself_writes_the_plan_that_it_replaces() {
+    let (base, mut operator) = create_fleet();
+    let (directory, mut copy) = copy_directory(base.path());
+    copy.set_plan(&build_contacts(0..3)).unwrap();
+    operator.set_plan(&build_contacts(0..5)).unwrap();
+    let path = directory.path().join(format!("unpublished-plan-{}.csv", copy.get_plan_number()));
+    drop(copy);
+    Operator::pull_records(directory.path(), operator.list_records()).unwrap();
+    assert_eq!(std::fs::read_to_string(path).unwrap().lines().count(), 1 + 3);
+}

@@ -128,6 +128,32 @@ fn replaced_key_verifies_signatures_but_opens_no_link() {
 }
 
 #[test]
+fn undos_return_to_each_earlier_key() {
+    let (_directory, mut operator) = create_fleet();
+    let get_key = |operator: &Operator| operator.get_manifest().members[ROBOT.index()].keys.last().cloned();
+    let mut keys = Vec::new();
+    for _ in 0..2 {
+        keys.push(get_key(&operator));
+        operator.replace_key("robot").unwrap();
+    }
+    for expected in keys.into_iter().rev() {
+        operator.restore_key("robot").unwrap();
+        assert_eq!(get_key(&operator), expected);
+    }
+}
+
+#[test]
+fn next_command_finishes_an_enrolment_that_failed_after_its_manifest_was_signed() {
+    let (directory, mut operator) = create_fleet();
+    // Updating the earlier bundles is the step after the signing.
+    let obstacle = operator.get_bundle_directory("robot").join("manifest.records");
+    std::fs::remove_file(&obstacle).and_then(|()| std::fs::create_dir(&obstacle)).unwrap();
+    assert!(operator.add_nodes(vec![build_enrolment("rover", Role::Robot)]).is_err());
+    drop(operator);
+    assert_eq!(load_bundle(&Operator::open(directory.path()).unwrap(), "rover").id, NodeId(3));
+}
+
+#[test]
 fn records_converge_in_any_order_through_consistent_states() {
     let (_directory, mut operator) = create_fleet();
     operator.set_plan(&build_contacts(0..30_000)).unwrap();

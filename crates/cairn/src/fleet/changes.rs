@@ -117,13 +117,20 @@ fn apply_change(operator: &mut Operator, change: Change) -> Result<()> {
     }
 }
 
-/// Returns the names of the robots that have a contact with the node `name`, and with no other that is not revoked.
+/// Returns the names of the robots that have a contact with the node `name`, and a usable one with no other.
 fn list_dependent_robots(operator: &Operator, name: &str) -> Result<Vec<String>> {
     let (fleet, node) = (operator.get_fleet()?, operator.get_manifest().find_node(name)?);
     let plan = ContactPlan::new(operator.list_contacts()?);
+    let now = jiff::Timestamp::now().as_millisecond();
     let is_dependent = |robot: &NodeId| {
-        let peers = plan.iter_contacts(*robot, i64::MIN, i64::MAX).map(|contact| contact.get_peer(*robot));
-        let mut peers = peers.filter(|peer| fleet.get_role(*peer).is_some()).peekable();
+        let contacts: Vec<_> = plan.iter_contacts(*robot, i64::MIN, i64::MAX).collect();
+        // A robot whose plan has expired goes on probing for all its peers.
+        let has_expired = contacts.iter().all(|contact| contact.end_at <= now);
+        let usable = contacts.iter().filter(|contact| {
+            (has_expired || contact.end_at > now) && contact.rate_ab_bps.min(contact.rate_ba_bps) > 0
+        });
+        let mut peers =
+            usable.map(|contact| contact.get_peer(*robot)).filter(|peer| fleet.get_role(*peer).is_some()).peekable();
         peers.peek().is_some() && peers.all(|peer| peer == node)
     };
     let robots = fleet.iter_role(Role::Robot).filter(is_dependent);

@@ -10,7 +10,6 @@ use cairn_node::fleet::HeldPages;
 use cairn_node::fleet::manifest::MemberEntry;
 use cairn_node::fleet::pages::split_by_size;
 use cairn_operator::Operator;
-use cairn_operator::contacts::write_plan;
 
 use crate::connection::Connection;
 use crate::output::{print_line, print_lines};
@@ -155,12 +154,7 @@ pub fn pull_directory(directory: &Path, connection: &Connection) -> Result<()> {
         Ok((status, require_records(client).await?))
     })?;
     let (operator, report) = Operator::pull_records(directory, records)?;
-    print_lines(&report.pulled_changes)?;
-    let (manifest_number, plan_number) = (operator.get_manifest_number(), operator.get_plan_number());
-    print_line(format!(
-        "Pulled from {:?}. The directory has manifest {manifest_number} and plan {plan_number}.",
-        status.node
-    ))?;
+    // A repeat gives none of these warnings, so they precede all output that can fail.
     for name in &report.conflicting_names {
         eprintln!(
             "warning: this directory enrolled {name:?} with a node index or a name that was already in use; its bundle {} \
@@ -172,15 +166,20 @@ pub fn pull_directory(directory: &Path, connection: &Connection) -> Result<()> {
         eprintln!("warning: {description} are not retracted, because that node has lost its index; retract them by id");
     }
     if let Some(plan) = &report.dropped_plan {
-        let path = directory.join(format!("unpublished-plan-{}.csv", plan.number));
-        let start = write_plan(&path, &plan.contacts, |node| &plan.node_names[node.index()])?;
         eprintln!(
             "warning: the station's plan has replaced the directory's plan {}; to restore that, run \
-             `cairn plan publish {} --start {start}`",
+             `cairn plan publish {} --start {}`",
             plan.number,
-            path.display()
+            plan.path.display(),
+            plan.start
         );
     }
+    print_lines(&report.pulled_changes)?;
+    let (manifest_number, plan_number) = (operator.get_manifest_number(), operator.get_plan_number());
+    print_line(format!(
+        "Pulled from {:?}. The directory has manifest {manifest_number} and plan {plan_number}.",
+        status.node
+    ))?;
     if manifest_number != status.manifest_number || plan_number != status.plan_number {
         print_line("The directory has changes that the station lacks, which `cairn fleet publish` sends.".into())?;
         print_lines(&report.unpublished_changes)?;

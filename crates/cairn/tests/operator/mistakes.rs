@@ -437,3 +437,14 @@ fn plan_of_next_week_keeps_the_running_one_or_is_refused() {
         assert_eq!(open_count, PAIRS.len(), "{output}");
     }
 }
+
+#[test]
+fn ended_or_one_way_contact_does_not_excuse_revoking_the_only_peer() {
+    for other_contact in ["0,1,rover,north,2000000,2000000", "0,604800,rover,north,2000000,0"] {
+        let fleet = Fleet::create();
+        let rows = PAIRS.map(|pair| format!("0,604800,{pair},2000000,2000000,full,1,0\n")).concat();
+        fleet.write_contacts(&format!("{rows}{other_contact},full,1,0"));
+        fleet.run_command(&format!("plan publish contacts.csv --offline --force --start {}", fleet.start - 1.hour()));
+        fleet.assert_refused(&format!("fleet revoke relay --cutoff {}", fleet.start), "only planned peer");
+    }
+}
