@@ -123,15 +123,10 @@ impl HeaderBlock {
             if entry.is_summary || self.summary_bits & bit == 0 {
                 return false;
             }
-            self.kind_bits.iter_mut().for_each(|bits| *bits &= !bit);
             self.zone_bits.iter_mut().for_each(|(_, bits)| *bits &= !bit);
         }
         self.summary_bits = if entry.is_summary { self.summary_bits | bit } else { self.summary_bits & !bit };
-        let kind_index = usize::from(entry.kind.0);
-        if self.kind_bits.len() <= kind_index {
-            self.kind_bits.resize(kind_index + 1, 0);
-        }
-        self.kind_bits[kind_index] |= bit;
+        self.set_kind(bit, entry.kind);
         match self.zone_bits.iter_mut().find(|(zone, _)| *zone == entry.zone) {
             Some((_, bits)) => *bits |= bit,
             None => self.zone_bits.push((entry.zone, bit)),
@@ -140,6 +135,16 @@ impl HeaderBlock {
         self.latest_at = self.latest_at.max(entry.captured_at);
         self.encoded_bytes += u32::from(entry.encoded_bytes);
         true
+    }
+
+    /// Lists the members in `bits` under `kind`, and under no other.
+    pub fn set_kind(&mut self, bits: u64, kind: KindId) {
+        self.kind_bits.iter_mut().for_each(|kind_bits| *kind_bits &= !bits);
+        let kind_index = usize::from(kind.0);
+        if self.kind_bits.len() <= kind_index {
+            self.kind_bits.resize(kind_index + 1, 0);
+        }
+        self.kind_bits[kind_index] |= bits;
     }
 
     /// Returns the members with a header or a summary.

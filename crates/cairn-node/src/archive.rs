@@ -9,12 +9,14 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use arc_swap::ArcSwap;
 use bytes::Bytes;
+use cairn_model::record::Record;
 use cairn_model::storage::RestoredState;
 use cairn_store::{ArchiveState, Store, StoreConfig};
 use serde::{Deserialize, Serialize};
 
 use crate::Snapshot;
 use crate::config::Config;
+use crate::fleet::Assembler;
 
 /// The table `[archive]` of a station's `node.toml`. docs/object-storage.md explains each key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,8 +68,8 @@ pub(crate) struct OpenedStore {
     pub archive: Option<Arc<dyn ArchiveHandle>>,
     /// Dropping it stops the archive's threads.
     pub archive_worker: Option<Box<dyn Send + Sync>>,
-    /// The record file of the newest manifest in the archive.
-    pub archived_manifest: Option<Bytes>,
+    /// The pages of the newest manifest in the archive.
+    pub archived_manifest: Vec<Record>,
 }
 
 /// What the archive needs to know of its node.
@@ -100,14 +102,34 @@ impl Config {
     }
 }
 
+/// Opens the store, and applies the operator's records in it to `assembler`. The result follows the manifest then in force.
+fn open_with_manifest(store_config: &StoreConfig, assembler: &mut Assembler) -> Result<(Store, RestoredState)> {
+    loop {
+        let fleet = assembler.get_fleet();
+        let (store, mut restored) = Store::open(&StoreConfig { fleet: fleet.clone(), ..store_config.clone() })?;
+        assembler.restore_records(&mut restored.entries);
+        // Of the manifest, only the kinds decide what an opening restores.
+        if assembler.take_changes().fleet.is_none_or(|next| next.model == fleet.model) {
+            store.set_fleet(assembler.get_fleet());
+            return Ok((store, restored));
+        }
+    }
+}
+
+/// Afterwards, `assembler` has the newest manifest and plan that the store and the archive have.
 #[cfg_attr(not(feature = "archive"), expect(unused_variables))]
-pub(crate) fn open_store(config: &Config, store_config: &StoreConfig, context: ArchiveContext) -> Result<OpenedStore> {
+pub(crate) fn open_store(
+    config: &Config,
+    store_config: &StoreConfig,
+    assembler: &mut Assembler,
+    context: ArchiveContext,
+) -> Result<OpenedStore> {
     config.check_archive(store_config, &ArchiveState::default())?;
     #[cfg(feature = "archive")]
     if let Some(archive) = &config.archive {
-        return connection::open_with_archive(config, archive, store_config, context);
+        return connection::open_with_archive(config, archive, store_config, assembler, context);
     }
-    let (store, restored) = Store::open(store_config)?;
+    let (store, restored) = open_with_manifest(store_config, assembler)?;
     config.check_archive(store_config, &store.read_archive_state()?)?;
-    Ok(OpenedStore { store, restored, archive: None, archive_worker: None, archived_manifest: None })
+    Ok(OpenedStore { store, restored, archive: None, archive_worker: None, archived_manifest: Vec::new() })
 }

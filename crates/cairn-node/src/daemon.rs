@@ -25,7 +25,7 @@ use crate::clock::Clock;
 use crate::driver::Driver;
 use crate::event_log::{EventLog, NodeEvent};
 use crate::fleet::pages::decode_record_file;
-use crate::fleet::{Bundle, Keyring};
+use crate::fleet::{Assembler, Bundle, Keyring};
 use crate::handle::{NodeHandle, Reporter, Snapshot};
 use crate::link::{LinkManager, LinkSettings, TlsConfigs, bind_sockets};
 use crate::put::MAX_READ_AHEAD_PUT_COUNT;
@@ -45,8 +45,9 @@ pub struct Daemon {
 impl Daemon {
     /// Returns once the store has recovered and the node takes requests.
     pub fn start(bundle: Bundle) -> Result<Self> {
-        let Bundle { config, id, credentials, keyring, mut assembler, manifest_records } = bundle;
-        let (fleet, plan) = (assembler.get_fleet(), assembler.get_plan());
+        let Bundle { config, id, credentials, keyring, mut assembler, received_manifest, mut manifest_records } =
+            bundle;
+        let fleet = assembler.get_fleet();
         let role = fleet.nodes[id.index()].role;
         let fleet_hash = blake3::hash(&credentials.ca_certificate);
         let tls = TlsConfigs::new(credentials).context("the bundle's key or certificates are invalid")?;
@@ -59,22 +60,9 @@ impl Daemon {
         let (commands, command_receiver) = mpsc::channel();
         let reporter = Reporter { commands, clock: clock.clone(), event_log: Arc::new(event_log) };
 
-        let snapshot = Arc::new(ArcSwap::from_pointee(Snapshot {
-            fleet: fleet.clone(),
-            plan: plan.clone(),
-            manifest_number: assembler.get_manifest_number(),
-            plan_number: assembler.get_plan_number(),
-            operator_pages: assembler.get_pages(),
-            is_catching_up: true,
-            clock_comparison: None,
-            latest_fix: None,
-            pending_deletions: Arc::default(),
-            recent_passes: Vec::new(),
-            last_refusal: None,
-            last_closed_at: None,
-        }));
+        let snapshot = Arc::new(ArcSwap::from_pointee(build_snapshot(&assembler)));
         let restart_request = Arc::new(Notify::new());
-        let mut store_config = StoreConfig::new(&config.data_directory, id, fleet.clone(), config.storage_bytes);
+        let mut store_config = StoreConfig::new(&config.data_directory, id, fleet, config.storage_bytes);
         store_config.owner_fleet = Some(OwnerFleet { hash: fleet_hash, signer: keyring.clone() });
         store_config.listener = Arc::new(build_store_listener(reporter.clone(), restart_request.clone()));
         let commits = watch::Sender::new(());
@@ -88,7 +76,11 @@ impl Daemon {
             publish_manifest: Box::new(build_manifest_publisher(reporter.clone(), keyring.clone())),
         };
         let OpenedStore { store, restored, archive, archive_worker, archived_manifest } =
-            open_store(&config, &store_config, archive_context)?;
+            open_store(&config, &store_config, &mut assembler, archive_context)?;
+        manifest_records.extend(archived_manifest);
+        // The state machine decides as it starts, so it must never see the older manifest of the bundle.
+        let (fleet, plan) = (assembler.get_fleet(), assembler.get_plan());
+        snapshot.store(Arc::new(build_snapshot(&assembler)));
         let listen = config.link.listen;
         let sockets = bind_sockets(listen).with_context(|| format!("cannot bind link.listen {listen}"))?;
         let link_address = sockets[0].local_addr()?;
@@ -113,17 +105,7 @@ impl Daemon {
             speed: clock.speed(),
             payload_scale,
         };
-        let mut node = Node::new(node_config, restored, clock.now());
-        if let Some(bytes) = archived_manifest {
-            // The state machine keeps only the newest version of each page, and the assembler also superseded ones.
-            let result = decode_record_file(bytes, &*keyring).and_then(|records: Vec<_>| {
-                records.iter().try_for_each(|record| assembler.apply_record(record)).map(|()| records)
-            });
-            match result {
-                Ok(records) => node.handle_event(clock.now(), Event::OperatorRecordsPublished { request: 0, records }),
-                Err(error) => tracing::error!("starting without the archived manifest: {error:#}"),
-            }
-        }
+        let node = Node::new(node_config, restored, clock.now());
         let read_ahead_permits = Arc::new(Semaphore::new(MAX_READ_AHEAD_PUT_COUNT));
         let handle = NodeHandle {
             id,
@@ -140,7 +122,7 @@ impl Daemon {
             read_ahead_permits,
         };
         handle.update_capacity();
-        // The state machine learns which pages the bundle has, so that no peer resends them.
+        // The state machine learns which pages the bundle and the archive have, so that no peer resends them.
         let build_event = |request| Event::OperatorRecordsPublished { request, records: manifest_records };
         handle.reporter.submit_command(|driver| driver.start_request(build_event, oneshot::channel().0));
 
@@ -151,7 +133,7 @@ impl Daemon {
             let settings = LinkSettings { sockets, tls, discovery: config.link.discovery, emulation: config.emulation };
             LinkManager::new(handle.clone(), workers.clone(), settings)?
         };
-        let driver = Driver::new(node, handle.clone(), assembler, workers.clone());
+        let driver = Driver::new(node, handle.clone(), assembler, received_manifest, workers.clone());
         let stop_links = Arc::new(Notify::new());
         let mut daemon = Self {
             handle,
@@ -206,6 +188,24 @@ impl Drop for Daemon {
             // The panic hook has already reported a thread's panic.
             let _ = thread.join();
         }
+    }
+}
+
+/// Returns the snapshot of a node that has not started yet.
+fn build_snapshot(assembler: &Assembler) -> Snapshot {
+    Snapshot {
+        fleet: assembler.get_fleet(),
+        plan: assembler.get_plan(),
+        manifest_number: assembler.get_manifest_number(),
+        plan_number: assembler.get_plan_number(),
+        operator_pages: assembler.get_pages(),
+        is_catching_up: true,
+        clock_comparison: None,
+        latest_fix: None,
+        pending_deletions: Arc::default(),
+        recent_passes: Vec::new(),
+        last_refusal: None,
+        last_closed_at: None,
     }
 }
 

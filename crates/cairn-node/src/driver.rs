@@ -18,7 +18,7 @@ use tokio::sync::{Semaphore, oneshot};
 use crate::area_intents::list_moved_intents;
 use crate::capacity::TieredBytes;
 use crate::event_log::NodeEvent;
-use crate::fleet::{Assembler, Changes};
+use crate::fleet::{Assembler, Changes, ReceivedManifest};
 use crate::handle::{NodeHandle, Pass, Refusal, Snapshot};
 use crate::headers::{send_headers, write_headers};
 use crate::link::Link;
@@ -56,6 +56,7 @@ pub(crate) struct Driver {
     pub is_stopping: bool,
     handle: NodeHandle,
     assembler: Assembler,
+    received_manifest: ReceivedManifest,
     /// Runs index reads on its blocking threads.
     runtime: tokio::runtime::Handle,
     header_job_limit: Arc<Semaphore>,
@@ -70,14 +71,21 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    /// Performs the node's first actions, so that a restored manifest applies before any link or query.
-    pub fn new(node: Node, handle: NodeHandle, assembler: Assembler, runtime: tokio::runtime::Handle) -> Self {
+    /// Performs the node's first actions. `node` has the fleet and the plan of `assembler`.
+    pub fn new(
+        node: Node,
+        handle: NodeHandle,
+        assembler: Assembler,
+        received_manifest: ReceivedManifest,
+        runtime: tokio::runtime::Handle,
+    ) -> Self {
         let mut driver = Self {
             missed_passes: MissedPassCounter::new(handle.id, handle.now()),
             node,
             is_stopping: false,
             handle,
             assembler,
+            received_manifest,
             runtime,
             header_job_limit: Arc::new(Semaphore::new(MAX_HEADER_JOB_COUNT)),
             links: HashMap::new(),
@@ -155,6 +163,9 @@ impl Driver {
             && self.unaccepted_peers.remove(&peer)
         {
             self.update_snapshot(|snapshot, _| snapshot.accept_pass(peer));
+        }
+        if matches!(event, Event::Committed { is_durable: true }) {
+            self.received_manifest.finish_commit();
         }
         self.node.handle_event(self.handle.now(), event);
         let pages = self.node.poll_membership_pages();
@@ -357,6 +368,7 @@ impl Driver {
 
     fn commit_transaction(&mut self, mut transaction: Transaction) {
         self.assembler.save_superseded_pages();
+        self.received_manifest.start_commit(self.assembler.get_pages());
         self.defer_pinned_deletions(&mut transaction.deletions);
         let reporter = self.handle.reporter.clone();
         let [released, returned, deleted] =

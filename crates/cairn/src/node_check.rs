@@ -5,8 +5,6 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use cairn_model::envelope::RetractionChange;
-use cairn_model::fleet::NodeId;
-use cairn_model::record::Record;
 use cairn_node::api::{ApiCertificate, describe_expiry};
 use cairn_node::fleet::Bundle;
 use cairn_store::{IndexView, MigrationSpace, StoreConfig};
@@ -52,11 +50,7 @@ fn check_space(MigrationSpace { required_bytes, available_bytes, cache_bytes }: 
 /// Lists the observations that earlier releases dated by a relay's time stamp, on the other side of a retracted period's
 /// or a revocation's bound than their `captured_at`.
 fn print_retraction_changes(bundle: &mut Bundle, index: &IndexView) -> Result<()> {
-    for record in index.read_entries()?.into_iter().filter_map(|(_, value)| Record::parse(value).ok()) {
-        if record.key.author == NodeId::OPERATOR && record.verify(&*bundle.keyring) {
-            bundle.assembler.apply_record(&record)?;
-        }
-    }
+    bundle.assembler.restore_records(&mut index.read_entries()?);
     bundle.assembler.take_changes();
     let (fleet, mut listed_ids) = (bundle.assembler.get_fleet(), BTreeSet::new());
     for source in fleet.retractions.periods.iter().map(|(source, _)| *source).collect::<BTreeSet<_>>() {

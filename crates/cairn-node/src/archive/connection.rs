@@ -9,11 +9,12 @@ use arc_swap::ArcSwap;
 use cairn_archive::{
     Archive, ArchiveControl, ArchiveSettings, ArchiveWorker, Bucket, Location, ManifestFile, NodeCallbacks, Owner,
 };
-use cairn_store::{Notice, Store, StoreConfig};
+use cairn_store::{Notice, StoreConfig};
 
-use super::{ArchiveConfig, ArchiveContext, ArchiveHandle, OpenedStore};
+use super::{ArchiveConfig, ArchiveContext, ArchiveHandle, OpenedStore, open_with_manifest};
 use crate::Snapshot;
 use crate::config::Config;
+use crate::fleet::Assembler;
 use crate::fleet::pages::{FileVersion, encode_record_file};
 
 impl ArchiveHandle for ArchiveControl {
@@ -56,6 +57,7 @@ pub fn open_with_archive(
     config: &Config,
     archive_config: &ArchiveConfig,
     store_config: &StoreConfig,
+    assembler: &mut Assembler,
     context: ArchiveContext,
 ) -> Result<OpenedStore> {
     let settings = ArchiveSettings {
@@ -66,19 +68,27 @@ pub fn open_with_archive(
         scrub_period: Duration::from_secs(archive_config.scrub_period_s.into()),
         scrub_bytes_per_day: archive_config.scrub_bytes_per_day,
     };
-    let open_store = || {
-        let (store, restored) = Store::open(store_config)?;
+    let open_store = |assembler: &mut Assembler| {
+        let (store, restored) = open_with_manifest(store_config, assembler)?;
         let archive = Archive::new(store.clone(), config.open_bucket()?, settings.clone());
         anyhow::Ok((store, restored, archive))
     };
-    let (mut store, mut restored, mut archive) = open_store()?;
+    let (mut store, mut restored, mut archive) = open_store(assembler)?;
     let initial_count = store.read_archive_state()?.packed_count;
     // The archive's requests block on a runtime of their own, which the caller's thread may forbid.
     let result = std::thread::scope(|scope| scope.spawn(|| archive.connect_at_start()).join());
     let manifest = result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
-    if store.read_archive_state()?.packed_count != initial_count {
+    let archived_manifest = manifest.map_or(Ok(Vec::new()), |manifest| assembler.apply_record_file(manifest.bytes));
+    let archived_manifest = archived_manifest
+        .inspect_err(|error| tracing::error!("starting without the archived manifest: {error:#}"))
+        .unwrap_or_default();
+    let previous_fleet = assembler.get_fleet();
+    assembler.take_changes();
+    store.set_fleet(assembler.get_fleet());
+    if store.read_archive_state()?.packed_count != initial_count || assembler.get_fleet().model != previous_fleet.model
+    {
         drop((archive, store));
-        (store, restored, archive) = open_store()?;
+        (store, restored, archive) = open_store(assembler)?;
     }
     let aliases = store.read_unverified_aliases()?;
     (store_config.listener)(Notice::VerificationChanged { aliases, is_verified: false });
@@ -91,7 +101,7 @@ pub fn open_with_archive(
         restored,
         archive: Some(worker.get_control()),
         archive_worker: Some(Box::new(worker)),
-        archived_manifest: manifest.map(|manifest| manifest.bytes),
+        archived_manifest,
     })
 }
 

@@ -5,16 +5,18 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::plan::ContactPlan;
 use cairn_model::record::{Audience, Record, RecordKind};
 
 use super::files::replace_file;
-use super::pages::{FileVersion, Section, encode_record_file, read_record_file};
+use super::pages::{FileVersion, Section, decode_record_file, encode_record_file, read_optional_record_file};
 use super::slices::{decode_slice, get_plan_audience};
 use super::{HeldPages, Keyring};
 
 pub struct Assembler {
+    node: NodeId,
     keyring: Arc<Keyring>,
     plan_audience: Audience,
     pages: Arc<HeldPages>,
@@ -42,19 +44,14 @@ impl Assembler {
         records: Vec<Record>,
         superseded_path: PathBuf,
     ) -> Result<Self> {
-        let mut saved_pages = Vec::new();
-        if superseded_path.exists() {
-            match read_record_file(&superseded_path, &*keyring) {
-                Ok(pages) => saved_pages = pages,
-                Err(error) => tracing::error!("starting without the superseded manifest pages: {error:#}"),
-            }
-        }
+        let saved_pages = read_optional_record_file(&superseded_path, &*keyring);
         let mut pages: HeldPages = records.into_iter().chain(saved_pages.clone()).collect();
         let fleet = apply_manifest(&mut pages, &keyring)?;
         let member = fleet.nodes.get(node.index()).context("the manifest is older than this node's certificate")?;
         let plan_audience = get_plan_audience(node, member.role);
         let plan = ContactPlan::new(decode_slice(pages.get_plan_pages(), plan_audience)?);
         Ok(Self {
+            node,
             keyring,
             plan_audience,
             pages: Arc::new(pages),
@@ -81,6 +78,27 @@ impl Assembler {
         };
         *is_stale |= Arc::make_mut(&mut self.pages).insert_page(record.clone());
         Ok(())
+    }
+
+    /// Verifies and takes the records in a record file, and returns them.
+    pub fn apply_record_file(&mut self, content: Bytes) -> Result<Vec<Record>> {
+        let records: Vec<_> = decode_record_file(content, &*self.keyring)?;
+        records.iter().try_for_each(|record| self.apply_record(record))?;
+        Ok(records)
+    }
+
+    /// Takes this node's operator records among the store's `entries`, and removes those that this fleet's operator has
+    /// not signed.
+    pub fn restore_records(&mut self, entries: &mut Vec<(Bytes, Bytes)>) {
+        let audiences = [Audience::All, self.plan_audience];
+        let is_own_page = |record: &Record| {
+            (record.key.kind, record.key.author) == (RecordKind::OPERATOR, NodeId::OPERATOR)
+                && audiences.contains(&record.key.split_operator_subject().0)
+        };
+        entries.retain(|(_, value)| {
+            let page = Record::parse(value.clone()).ok().filter(is_own_page);
+            page.is_none_or(|page| page.verify(&*self.keyring) && self.apply_record(&page).is_ok())
+        });
     }
 
     /// Makes the superseded pages that stay in force durable. Call it before the commit that stores their successors.
@@ -124,6 +142,10 @@ impl Assembler {
 
     fn decode_fleet(&mut self) -> Result<Fleet> {
         let mut fleet = apply_manifest(Arc::make_mut(&mut self.pages), &self.keyring)?;
+        // If two copies of the operator's directory have enrolled this index, the other node may have won it.
+        let (own, listed) = (&self.fleet.nodes[self.node.index()], fleet.nodes.get_mut(self.node.index()));
+        let listed = listed.context("the manifest lacks this node")?;
+        (listed.name, listed.role) = (own.name.clone(), own.role);
         // An unchanged area keeps the cells that were already computed for it.
         let previous_areas: HashMap<_, _> = self.fleet.areas.iter().map(|area| (&area.name, area)).collect();
         let areas = fleet.areas.iter().map(|area| {

@@ -11,8 +11,8 @@ use rustls_pki_types::pem::PemObject;
 use rustls_pki_types::{CertificateDer, PrivateKeyDer};
 
 use super::certificates::{extract_node, extract_public_key, read_key};
-use super::pages::read_record_file;
-use super::{Assembler, Keyring};
+use super::pages::{read_optional_record_file, read_record_file};
+use super::{Assembler, Keyring, ReceivedManifest};
 use crate::config::Config;
 
 pub const CONFIG_FILE: &str = "node.toml";
@@ -21,6 +21,8 @@ pub const CERTIFICATE_FILE: &str = "node.crt";
 pub const CA_FILE: &str = "ca.crt";
 pub const MANIFEST_FILE: &str = "manifest.records";
 pub const PLAN_FILE: &str = "plan.records";
+/// See [`ReceivedManifest`].
+const RECEIVED_FILE: &str = "received.records";
 /// In the data directory, because the rest of a bundle may be read-only.
 const SUPERSEDED_FILE: &str = "superseded.records";
 
@@ -36,8 +38,9 @@ pub struct Bundle {
     pub id: NodeId,
     pub credentials: Credentials,
     pub keyring: Arc<Keyring>,
-    /// Holds the bundle's manifest and plan slice. Newer pages are in the data directory, and the core restores them.
+    /// Holds the bundle's manifest and plan slice, and the pages of `received_manifest`. The store may have newer ones.
     pub assembler: Assembler,
+    pub received_manifest: ReceivedManifest,
     /// The driver publishes these to the core at the start, so that peers do not resend them.
     pub manifest_records: Vec<Record>,
 }
@@ -57,13 +60,18 @@ impl Bundle {
         ensure!(is_certified, "{} is not the key of {certificate_path}", key_path.display());
 
         let keyring = Arc::new(Keyring::new(key, extract_public_key(&credentials.ca_certificate).context(CA_FILE)?));
-        let manifest_records: Vec<_> = read_record_file(&directory.join(MANIFEST_FILE), &*keyring)?;
+        let mut manifest_records: Vec<_> = read_record_file(&directory.join(MANIFEST_FILE), &*keyring)?;
         let slice_records: Vec<_> = read_record_file(&directory.join(PLAN_FILE), &*keyring)?;
         let records = [manifest_records.clone(), slice_records].concat();
-        let assembler = Assembler::new(id, keyring.clone(), records, config.data_directory.join(SUPERSEDED_FILE))?;
+        let mut assembler = Assembler::new(id, keyring.clone(), records, config.data_directory.join(SUPERSEDED_FILE))?;
         let (name, owner) = (&config.name, &assembler.get_fleet().nodes[id.index()].name);
         ensure!(name == owner, "{CONFIG_FILE} has name {name:?}, but {certificate_path} belongs to {owner:?}");
-        Ok(Self { config, id, credentials, keyring, assembler, manifest_records })
+        let received_path = directory.join(RECEIVED_FILE);
+        manifest_records.extend(read_optional_record_file(&received_path, &*keyring));
+        manifest_records.iter().try_for_each(|record| assembler.apply_record(record))?;
+        assembler.take_changes();
+        let received_manifest = ReceivedManifest::new(received_path, manifest_records.clone());
+        Ok(Self { config, id, credentials, keyring, assembler, received_manifest, manifest_records })
     }
 }
 

@@ -84,6 +84,11 @@ impl HeldPages {
         self.manifest.iter().chain(&self.superseded).chain(self.plan.iter())
     }
 
+    /// Returns the current and the superseded pages of all sections but the areas and the plan.
+    pub fn iter_mergeable(&self) -> impl Iterator<Item = &Record> {
+        self.iter().filter(|page| is_mergeable(page.key))
+    }
+
     /// Returns the manifest in force, and drops the superseded pages that add nothing to it.
     pub fn merge_manifest(&mut self) -> Result<Manifest> {
         let mut manifest = Manifest::decode(&self.manifest)?;

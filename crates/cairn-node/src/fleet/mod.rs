@@ -12,6 +12,7 @@ mod held;
 mod keyring;
 pub mod manifest;
 pub mod pages;
+mod received;
 pub mod slices;
 
 pub use assembler::{Assembler, Changes};
@@ -20,3 +21,4 @@ pub use certificates::get_server_name;
 pub use held::{HeldPages, abbreviate_list};
 pub use keyring::Keyring;
 pub use manifest::FleetSettings;
+pub use received::ReceivedManifest;

@@ -133,6 +133,15 @@ pub fn read_record_file<T: FromIterator<Record>>(path: &Path, signer: &dyn Signe
     decode_record_file(content.into(), signer).with_context(|| path.display().to_string())
 }
 
+/// As [`read_record_file`], for a file without which a node can start. Logs an error unless the file is missing.
+pub fn read_optional_record_file(path: &Path, signer: &dyn Signer) -> Vec<Record> {
+    if path.try_exists().is_ok_and(|exists| !exists) {
+        return Vec::new();
+    }
+    let result = read_record_file(path, signer);
+    result.inspect_err(|error| tracing::error!("starting without some manifest pages: {error:#}")).unwrap_or_default()
+}
+
 /// Returns the encoded records of a file of [`encode_record_file`], without verifying them.
 pub fn split_record_file(mut content: Bytes) -> Result<Vec<Bytes>> {
     let checksum = content.split_off(content.len().saturating_sub(blake3::OUT_LEN));

@@ -8,6 +8,7 @@ use cairn_model::fleet::Fleet;
 use cairn_model::grid::Tile;
 use cairn_model::header_block::{BlockKey, HeaderBlock, HeaderEntry};
 use cairn_model::header_codec::{CompactBlock, Group, Part, Summary};
+use cairn_model::header_message::AliasWord;
 use cairn_model::zone::{Zone, list_zones_of_tiles};
 use prost::Message;
 use rusqlite::{Connection, Params};
@@ -211,18 +212,37 @@ pub fn delete_block(connection: &Connection, key: BlockKey) -> Result<()> {
     Ok(())
 }
 
-/// Fills `header_blocks` from the headers that release 0.2.0 has stored.
+/// Makes `header_blocks` list every stored header under the index of its kind, and notes whether `fleet` lacks any.
 pub fn derive_blocks(connection: &Connection, fleet: &Fleet) -> Result<()> {
+    let mut indexed_kind_count = None;
     let mut statement =
         connection.prepare("SELECT stream, sequence, zone, captured_at, kind, length(envelope) FROM headers")?;
-    let mut blocks: BTreeMap<BlockKey, HeaderBlock> = BTreeMap::new();
+    let stored: BTreeMap<_, _> = list_blocks(connection)?.into_iter().collect();
+    let mut blocks = stored.clone();
     for row in statement.query_map([], |row| <(i64, u32, i64, Timestamp, String, u16)>::try_from(row))? {
         let (stream, sequence, zone, captured_at, kind, encoded_bytes) = row?;
         let (alias, zone) = (Alias { stream: StreamId(stream.cast_unsigned()), sequence }, Zone(zone.cast_unsigned()));
-        if let Some(kind) = fleet.model.find_kind(&kind) {
-            let entry = HeaderEntry { alias, zone, kind, captured_at, is_summary: false, encoded_bytes };
-            blocks.entry(BlockKey::from_alias(alias)).or_default().insert_entry(&entry);
-        }
+        let Some(kind) = fleet.model.find_kind(&kind) else {
+            indexed_kind_count = Some(fleet.model.kinds.len() as u32);
+            continue;
+        };
+        let block = blocks.entry(BlockKey::from_alias(alias)).or_default();
+        block.insert_entry(&HeaderEntry { alias, zone, kind, captured_at, is_summary: false, encoded_bytes });
+        block.set_kind(AliasWord::from_alias(alias).bits, kind);
     }
-    blocks.iter().try_for_each(|(key, block)| write_block(connection, *key, block))
+    connection.execute("UPDATE header_state SET indexed_kind_count = ?", [indexed_kind_count])?;
+    let mut changed = blocks.iter().filter(|(key, block)| stored.get(key) != Some(block));
+    changed.try_for_each(|(key, block)| write_block(connection, *key, block))
+}
+
+/// Repeats [`derive_blocks`] if that left headers out, and `fleet` has gained kinds since.
+pub fn index_known_kinds(connection: &Connection, fleet: &Fleet) -> Result<()> {
+    let count: Option<u32> =
+        connection.query_row("SELECT indexed_kind_count FROM header_state", [], |row| row.get(0))?;
+    if count.is_some_and(|count| fleet.model.kinds.len() > count as usize) {
+        let transaction = connection.unchecked_transaction()?;
+        derive_blocks(&transaction, fleet)?;
+        transaction.commit()?;
+    }
+    Ok(())
 }

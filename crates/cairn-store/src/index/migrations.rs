@@ -40,6 +40,8 @@ const MIGRATIONS: &[Migration] = &[
     Migration { sql: include_str!("migrations/pack_checks.sql"), backfill: None },
     Migration { sql: include_str!("migrations/header_blocks.sql"), backfill: Some(Backfill::HeaderBlocks) },
     Migration { sql: include_str!("migrations/pack_recovery.sql"), backfill: None },
+    // Release 0.3.0 derived the blocks under the manifest of the node's enrolment.
+    Migration { sql: include_str!("migrations/unindexed_headers.sql"), backfill: Some(Backfill::HeaderBlocks) },
 ];
 
 /// Refuses an index that a newer release has migrated further.

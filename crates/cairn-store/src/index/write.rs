@@ -16,6 +16,7 @@ use rusqlite::{Connection, OptionalExtension, Params, TransactionBehavior, param
 use super::LOG_FILE;
 use super::damage::delete_loss;
 use super::file::IndexFile;
+use super::header_blocks::index_known_kinds;
 use super::migrations::migrate_schema;
 use super::row::PayloadRow;
 use super::tiles::{Holding, SpatialRows, delete_spatial_rows};
@@ -95,6 +96,7 @@ impl Index {
             || if is_disk_full { connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)") } else { Ok(()) };
         reuse_log()?;
         migrate_schema(&connection, config, records, || Ok(()))?;
+        index_known_kinds(&connection, &config.fleet)?;
         reuse_log()?;
         connection.busy_timeout(BUSY_TIMEOUT)?;
         connection.set_prepared_statement_cache_capacity(48);

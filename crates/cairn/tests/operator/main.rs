@@ -5,6 +5,7 @@ mod choice;
 mod files;
 mod footprints;
 mod mistakes;
+mod restarts;
 mod routes;
 mod season;
 mod tokens;

@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::Command;
 
+use cairn_model::fleet::Fleet;
 use cairn_node::fleet::Bundle;
 use cairn_store::{Store, StoreConfig};
 
@@ -47,4 +48,25 @@ fn the_packs_that_the_previous_release_adopted_unread_become_unverified() {
     let (store, _) =
         Store::open(&StoreConfig::new(config.data_directory, id, assembler.get_fleet(), config.storage_bytes)).unwrap();
     assert_eq!((store.read_unverified_aliases().unwrap().len(), store.measure_capacity().packed_count), (6, 8));
+}
+
+/// Release 0.3.0 has left the same rows in no block, if the bundle's manifest lacked their kind.
+#[test]
+fn headers_that_a_migration_could_not_index_are_indexed_once_the_manifest_has_their_kinds() {
+    let count_headers = |kind_counts: &[usize]| {
+        let directory = tempfile::tempdir().unwrap();
+        let Bundle { config, id, assembler, .. } =
+            Bundle::load(&copy_bundle("051559b", "south", directory.path())).unwrap();
+        let count_under_kinds = |kind_count: &usize| {
+            let mut fleet = Fleet::clone(&assembler.get_fleet());
+            fleet.model.kinds.truncate(*kind_count);
+            let store_config = StoreConfig::new(&config.data_directory, id, fleet.into(), config.storage_bytes);
+            let blocks = Store::open(&store_config).unwrap().1.headers.blocks;
+            blocks.iter().map(|(_, block)| block.get_header_bits().count_ones()).sum::<u32>()
+        };
+        kind_counts.iter().map(count_under_kinds).collect::<Vec<_>>()
+    };
+    let expected = count_headers(&[usize::MAX])[0];
+    assert!(expected > 0);
+    assert_eq!(count_headers(&[0, usize::MAX, usize::MAX]), [0, expected, expected]);
 }
