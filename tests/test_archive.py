@@ -199,14 +199,19 @@ def test_a_small_station_archives_to_s3_through_kills_an_outage_and_a_lost_disk(
     s3.kill_process()
     north = fleet.start_node("north", settings)
     assert fetch_payload(north, next(iter(payloads))).status_code == 503
-    payloads |= put_random_payloads(robot, range(3))
-    wait_until(lambda: get_status(robot)["backlog"]["count"] == 0)
+    new_payloads = put_random_payloads(robot, range(3))
+    payloads |= new_payloads
+    # New observations are saved, and those that only one station can read are not.
+    with robot.create_client() as client:
+        wait_until(lambda: {client.get_observation(key).state for key in new_payloads} == {"saved"})
+        assert client.get_observation(next(iter(payloads))).state != "saved"
     status = get_status(north)
     assert (status["observation_count"], status["removals"]["quarantined"]) == (73, 0)
     assert any("object store is failing" in warning for warning in status["warnings"])
     s3.start_process()
     wait_until(lambda: get_status(north)["archive"]["error"] is None)
     check_payloads(north, payloads)
+    wait_until(lambda: get_status(robot)["backlog"]["count"] == 0)
 
     # A new disk takes from the bucket what is there, and only the rest from its peer.
     fleet.kill_node("north")
@@ -331,7 +336,7 @@ def test_an_operator_verifies_the_packs_and_declares_an_outage_a_loss(fleet: Fle
     pack = next(archive.glob("packs/*/*.pack"))
     with pack.open("r+b") as file:
         file.write(bytes(1000))
-    assert "1 payload(s) were damaged" in north.run_command(CAIRN, "archive", "verify", check=False).stderr
+    assert "1 pack(s) or index(es) were missing or damaged" in north.run_command(CAIRN, "archive", "verify", check=False).stderr
     wait_for_packed_count(north, 3)
 
     archive.rename(fleet.directory / "unmounted")

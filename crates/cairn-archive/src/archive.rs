@@ -101,7 +101,7 @@ impl Archive {
         };
         let mut open_directory = self.open_directory.lock();
         if let Some(previous) = open_directory.as_ref().filter(|previous| previous.claim_id != connection.claim_id) {
-            previous.copy_packs(&bucket).map_err(|error| ClaimError::Outage(format!("{error:#}")))?;
+            previous.copy_packs(&bucket, &self.store).map_err(|error| ClaimError::Outage(format!("{error:#}")))?;
         }
         *open_directory = OpenDirectory::new(&bucket, &connection.claim_id, binding_directories)?;
         self.bind_location(Some(connection.claim_id.clone()))?;

@@ -6,6 +6,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use cairn_store::{Store, StoredPack};
 
 use crate::bucket::{Bucket, BucketError};
 use crate::directory::shares_mount;
@@ -27,16 +28,18 @@ impl OpenDirectory {
         Ok(may_stay_open.then(|| Self { bucket: bucket.clone(), claim_id: claim_id.into() }))
     }
 
-    /// Copies the packs that `target` lacks. Their first checks there write their indexes.
-    pub fn copy_packs(&self, target: &Bucket) -> Result<()> {
+    /// Copies the packs that `target` lacks. Their first checks there write their indexes, and index their records.
+    pub fn copy_packs(&self, target: &Bucket, store: &Store) -> Result<()> {
         let listing = list_packs(&self.bucket, |_| true)?;
-        for name in listing.packs.iter().filter(|pack| pack.size_bytes.is_some()).map(|pack| pack.get_name()) {
+        for pack in listing.packs.iter().filter(|pack| pack.size_bytes.is_some()) {
+            let name = pack.get_name();
             if target.read_size(&name).is_ok() {
                 continue;
             }
             let bytes = self.bucket.read_object(&name).with_context(|| format!("cannot read the hidden {name}"))?;
-            let hash = blake3::hash(&bytes);
+            let (hash, size_bytes) = (blake3::hash(&bytes), bytes.len() as u64);
             anyhow::ensure!(create_and_verify(target, &name, bytes, &hash)?, "the copy of {name} has other bytes");
+            store.register_pack(StoredPack { hash: pack.hash, index_hash: StoredPack::NO_INDEX_HASH, size_bytes })?;
             tracing::warn!(name, "copied a pack from the directory beneath the archive's mount");
         }
         listing.error.map_or(Ok(()), |error| Err(error.into()))
