@@ -2,7 +2,7 @@
 //!
 //! Received batches are written as they arrive. All other writes run one at a time, in this order of urgency: deletions
 //! with the marks and state that match them, copies of held payloads' headers, copies of a tile's history, and a write
-//! of the state that only dates a station's claims.
+//! of the state that only dates a station's claims. The last two take turns.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -105,6 +105,8 @@ pub struct HeaderTable {
     needs_update: bool,
     write_in_progress: Option<LocalWrite>,
     write_started_at: Timestamp,
+    /// Whether the latest write was a copy of tiles.
+    was_tile_copy: bool,
     /// Whether the copies have been restarted since that write was issued.
     is_write_outdated: bool,
     /// The latest reading of the clock that can have been right.
@@ -178,6 +180,7 @@ impl HeaderTable {
             needs_update: is_undone,
             write_in_progress: None,
             write_started_at: 0,
+            was_tile_copy: false,
             is_write_outdated: false,
             clock_read_at,
             failed_at: None,
@@ -531,6 +534,7 @@ impl HeaderTable {
         }
         (self.write_started_at, self.is_write_outdated) = (now, false);
         let mut change = TableChange::default();
+        let needs_dating = sends_claims && matches!(&self.claims, Claims::Station(claims) if claims.needs_write(now));
         let (local, write) = if std::mem::take(&mut self.needs_update) {
             // A peer may have sent some of them again since they left the index.
             let deletions =
@@ -549,15 +553,17 @@ impl HeaderTable {
             (LocalWrite::CopyPayloads { copy }, write)
         } else if let Claims::Station(claims) = &self.claims
             && !self.uncopied_tiles.is_empty()
+            && !(needs_dating && self.was_tile_copy)
         {
             let tiles: Vec<_> = std::iter::from_fn(|| self.uncopied_tiles.pop_first()).take(COPY_TILE_COUNT).collect();
             let local = LocalWrite::CopyTiles { tiles: tiles.clone(), omission_count: claims.omission_count() };
             (local, HeaderWrite::CopyTiles { tiles })
-        } else if sends_claims && matches!(&self.claims, Claims::Station(claims) if claims.needs_write(now)) {
+        } else if needs_dating {
             self.build_update(Vec::new(), rules, now)
         } else {
             return None;
         };
+        self.was_tile_copy = matches!(local, LocalWrite::CopyTiles { .. });
         self.write_in_progress = Some(local);
         Some((write, change))
     }

@@ -177,6 +177,17 @@ fn a_station_whose_writes_fail_or_block_claims_nothing_later() {
 }
 
 #[test]
+fn unreadable_history_does_not_stop_the_claim_of_recent_headers() {
+    let mut fleet = TestFleet::new();
+    archive_capture(&mut fleet, HOLE, 3, 30 * DAY_MS, PayloadSource::Other);
+    fleet.get_node(STATION).has_unreadable_history = true;
+    fleet.set_interest(ROVER, 0, Some(3));
+    fleet.run_pass(STATION, ROVER, 200);
+    let found = fleet.find_completeness(ROVER, 3, HOLE).unwrap();
+    assert!(found.lacks_history(None) && found.through > fleet.now - 60_000, "{found:?}");
+}
+
+#[test]
 fn a_claim_from_a_shared_clock_lead_ends_when_its_holder_is_corrected() {
     for (holder, is_restarted) in [(SATELLITE, false), (SCOUT, false), (ROVER, false), (ROVER, true)] {
         let mut fleet = TestFleet::new();

@@ -114,6 +114,8 @@ pub struct TestNode {
     pub clock_offset_ms: i64,
     pub is_catching_up: bool,
     pub has_failing_disk: bool,
+    /// Its copies of tiles fail.
+    pub has_unreadable_history: bool,
     /// Its writes do not complete.
     pub has_hung_disk: bool,
     /// The true time at which its latest write succeeded.
@@ -193,6 +195,7 @@ impl TestFleet {
             payloads: AliasSet::new(),
             retired: AliasSet::new(),
             manifest: manifest.clone(),
+            has_unreadable_history: false,
             has_hung_disk: false,
             written_at: START,
             is_previous_release: false,
@@ -355,7 +358,9 @@ impl TestFleet {
         while !self.get_node(id).has_hung_disk
             && let Some((write_id, write)) = self.get_node(id).writes.pop_front()
         {
-            let result = (!self.get_node(id).has_failing_disk).then(|| self.apply_write(id, write));
+            let is_unreadable =
+                self.get_node(id).has_unreadable_history && matches!(write, HeaderWrite::CopyTiles { .. });
+            let result = (!self.get_node(id).has_failing_disk && !is_unreadable).then(|| self.apply_write(id, write));
             self.get_node(id).exchange.finish_write(write_id, result, now);
         }
         for peer in self.list_peers(id) {
