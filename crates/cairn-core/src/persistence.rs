@@ -17,6 +17,8 @@ use crate::timer::{Timer, has_elapsed};
 const DEFERRED_WRITE_MS: i64 = 300_000;
 /// The delay before a failed transaction is repeated, unless a client waits for it.
 const RETRY_MS: i64 = 2000;
+/// A transaction that takes this long is blocked.
+const BLOCKED_COMMIT_MS: i64 = 180_000;
 
 /// The key of a store entry. On disk it is a letter, then big-endian fields. Release 0.2.0 also wrote `t`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -121,6 +123,8 @@ pub struct CommitOutcome {
 pub struct Persistence {
     pending: Changes,
     in_progress: Option<Changes>,
+    /// When the latest transaction started.
+    started_at: Timestamp,
     /// Whether `pending` has a change that must not wait for `deferred_timer`.
     is_urgent: bool,
     failed_at: Option<Timestamp>,
@@ -183,6 +187,11 @@ impl Persistence {
         self.failed_at.is_some()
     }
 
+    /// Returns whether the last transaction failed, or the one in progress is blocked.
+    pub fn is_stalled(&self, now: Timestamp) -> bool {
+        self.is_failing() || (self.in_progress.is_some() && has_elapsed(now, self.started_at, BLOCKED_COMMIT_MS))
+    }
+
     /// Returns whether a transaction is due, and if so starts it.
     pub fn poll_commit(&mut self, now: Timestamp) -> bool {
         let is_backing_off =
@@ -193,7 +202,7 @@ impl Persistence {
         let is_due =
             self.is_urgent || (!self.pending.keys.is_empty() && self.deferred_timer.poll(now, DEFERRED_WRITE_MS));
         if is_due {
-            self.is_urgent = false;
+            (self.is_urgent, self.started_at) = (false, now);
             self.in_progress = Some(std::mem::take(&mut self.pending));
         }
         is_due

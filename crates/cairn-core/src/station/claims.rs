@@ -58,6 +58,9 @@ pub fn handle_tick(archive: &mut Archive, services: &Services) {
     if archive.needs_comparison() {
         services.links.list_peers().into_iter().for_each(|peer| check_comparison(archive, services, peer));
     }
+    if services.persistence.is_stalled(services.context.now) {
+        archive.record_stalled_disk(&services.create_archive_view());
+    }
     let iter_stations = || services.links.iter_peers(Role::Station);
     let rank = SignerRank {
         index: iter_stations().filter(|station| *station < services.context.id()).count() as u64,

@@ -101,6 +101,11 @@ impl Archive {
         missing_count.max(self.completeness.get_restoring_item_count().saturating_sub(held_count))
     }
 
+    /// Notes that the disk accepts no writes. What the station lacks is then refused, and not merely on its way.
+    pub fn record_stalled_disk(&mut self, view: &ArchiveView) {
+        self.missing.insert_aliases(&view.collect_missing());
+    }
+
     pub(super) fn review_progress(&mut self, view: &ArchiveView) {
         if !self.progress_timer.poll(view.context.now, PROGRESS_REVIEW_PERIOD_MS) {
             return;
