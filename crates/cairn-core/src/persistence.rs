@@ -29,6 +29,8 @@ pub enum EntryKey {
     Position,
     /// A robot's download budget, and what it has received.
     Downloads,
+    /// Which of a robot's recent demands had each of its intents.
+    IssuedDemands,
     /// A robot's own observations whose only known copy was corrupt.
     Lost,
     /// The id prefix of one of them.
@@ -62,6 +64,7 @@ impl EntryKey {
             Self::Lease(lease_id) => [&b"l"[..], &lease_id.to_be_bytes()].concat(),
             Self::Position => b"p".to_vec(),
             Self::Downloads => b"B".to_vec(),
+            Self::IssuedDemands => b"D".to_vec(),
             Self::Lost => b"x".to_vec(),
             Self::LostId(alias) => [&b"y"[..], &alias.stream.0.to_be_bytes(), &alias.sequence.to_be_bytes()].concat(),
             Self::Delivered => b"d".to_vec(),
@@ -86,6 +89,7 @@ impl EntryKey {
             b'l' => Self::Lease(bytes.try_get_u64().ok()?),
             b'p' => Self::Position,
             b'B' => Self::Downloads,
+            b'D' => Self::IssuedDemands,
             b'x' => Self::Lost,
             b'y' => {
                 Self::LostId(Alias { stream: StreamId(bytes.try_get_u64().ok()?), sequence: bytes.try_get_u32().ok()? })

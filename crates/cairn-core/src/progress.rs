@@ -73,6 +73,8 @@ pub struct Outlook {
     pub(crate) uplink_price: Option<f32>,
     /// The next contacts that have not ended.
     pub passes: Vec<PassTerms>,
+    /// The `issued_at` of the recent demands that had the intent. Compare [`crate::Node::get_acknowledged_demand_time`].
+    pub demand_times: Vec<Timestamp>,
 }
 
 /// A missing payload, with the chance that no earlier pass has brought it.
@@ -170,6 +172,7 @@ mod tests {
             prices: [0.0; _],
         };
         Outlook {
+            demand_times: Vec::new(),
             now: 0,
             declared_at: 0,
             weight: 1.0,

@@ -7,6 +7,7 @@ use cairn_model::plan::Contact;
 use super::air_time::AirTime;
 use super::download_budget::DownloadBudget;
 use super::forecast::{Downloads, list_targets};
+use super::issued_demands::IssuedDemands;
 use crate::contacts::get_payload_rate;
 use crate::intents::Intents;
 use crate::planner::score::get_reference_score;
@@ -17,6 +18,7 @@ use crate::services::Services;
 pub struct OutlookView<'a> {
     pub services: &'a Services,
     pub intents: &'a Intents,
+    pub issued_demands: &'a IssuedDemands,
     pub budget: &'a DownloadBudget,
     pub air_time: &'a AirTime,
 }
@@ -37,6 +39,7 @@ impl OutlookView<'_> {
             weight: weight / get_reference_score(&context.config),
             uplink_price: self.services.records.get_activity(context.id()).uplink_price,
             passes,
+            demand_times: self.issued_demands.list_issue_times(intent),
         })
     }
 

@@ -40,6 +40,7 @@ pub async fn get_intent_progress(
     });
     let (outlook, acknowledged_at) = inspection.await?;
     let outlook = outlook.map_err(NodeError::Refused)?;
+    let is_known_to_station = acknowledged_at.is_some_and(|time| outlook.demand_times.contains(&time));
 
     let _permits = (api.limits.queries.try_admit()?, api.limits.queries.wait_until_running(&connection).await?);
     let (node, contacts) = (api.node.clone(), Vec::from_iter(outlook.passes.iter().map(|pass| pass.contact)));
@@ -52,7 +53,7 @@ pub async fn get_intent_progress(
     });
     Ok(Json(IntentProgress {
         declared_at: convert_time(intent.declared_at),
-        is_known_to_station: acknowledged_at.is_some_and(|time| (intent.declared_at..=now).contains(&time)),
+        is_known_to_station,
         estimated_recall: estimate.as_ref().map(|estimate| estimate.recall),
         passes: passes.collect(),
     }))
