@@ -11,8 +11,8 @@ use crate::error::{Result, ignore_not_found};
 use crate::identity::Identity;
 use crate::index::file::IndexFile;
 use crate::payload_store::PayloadStore;
-use crate::quarantine::{Quarantine, QuarantineReader, QuarantinedRecord};
-use crate::record::Records;
+use crate::quarantine::{Quarantine, QuarantineReader};
+use crate::record::{RecordHead, Records};
 use crate::recovery::{is_zero, merge_ranges};
 use crate::segments::SEGMENT_DIRECTORY;
 
@@ -117,8 +117,9 @@ impl Extraction {
     fn visit_quarantine(&self, visit: &mut impl FnMut(Extracted) -> bool) -> Result<()> {
         for path in Quarantine::new(&self.directory, 0).list_record_files()? {
             let mut reader = QuarantineReader::open(&path)?;
-            while let Some(QuarantinedRecord { prefix, payload, .. }) = reader.read_record()? {
-                if !visit(Extracted::Whole { envelope: prefix.envelope, payload }) {
+            while let Some(RecordHead { location, envelope, .. }) = reader.read_record()? {
+                let payload = reader.read_bytes(location.get_payload_address(0)..location.get_end_address())?;
+                if !visit(Extracted::Whole { envelope, payload }) {
                     return Ok(());
                 }
             }

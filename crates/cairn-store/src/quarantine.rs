@@ -18,7 +18,7 @@ use std::time::SystemTime;
 use cairn_model::alias::{Alias, StreamId};
 use parking_lot::Mutex;
 
-pub use self::reader::{QuarantineReader, QuarantinedRecord};
+pub use self::reader::QuarantineReader;
 use crate::directory::{replace_file, sync_directory, write_file_atomically};
 use crate::error::ignore_not_found;
 use crate::index::damage::DamagedRange;

@@ -113,6 +113,21 @@ impl RecordPrefix {
         Some(Self { location: Location::new(&envelope, address), class, envelope })
     }
 
+    /// Returns the head, with the hashes of the chunks that `read_chunk` supplies by address, if those match the envelope.
+    pub fn verify_payload(
+        self,
+        read_chunk: impl Fn(u64, &mut [u8]) -> io::Result<()>,
+    ) -> io::Result<Option<RecordHead>> {
+        let (location, mut hashes, mut chunk) = (self.location, ChunkHashes::default(), Vec::new());
+        for offset in (0..location.size_bytes).step_by(CHUNK_BYTES as usize) {
+            chunk.resize(CHUNK_BYTES.min(location.size_bytes - offset) as usize, 0);
+            read_chunk(location.get_payload_address(offset), &mut chunk)?;
+            hashes.0.push(hash_chunk(&chunk, offset, location.size_bytes));
+        }
+        let is_intact = hashes.compute_payload_hash() == self.envelope.header().payload_hash;
+        Ok(is_intact.then(|| self.into_head(hashes)))
+    }
+
     pub fn into_head(self, hashes: ChunkHashes) -> RecordHead {
         RecordHead { location: self.location, class: self.class, envelope: self.envelope, hashes }
     }
@@ -282,17 +297,8 @@ impl Records {
     /// Verifies the whole payload against its header, and rewrites the chunk hashes if only they are damaged.
     fn verify_unindexed(&self, prefix: RecordPrefix) -> Result<RecordHead> {
         let location = prefix.location;
-        let mut hashes = ChunkHashes::default();
-        let mut chunk = Vec::new();
-        for offset in (0..location.size_bytes).step_by(CHUNK_BYTES as usize) {
-            chunk.resize(CHUNK_BYTES.min(location.size_bytes - offset) as usize, 0);
-            self.segments.read_written_bytes(location.get_payload_address(offset), &mut chunk)?;
-            hashes.0.push(hash_chunk(&chunk, offset, location.size_bytes));
-        }
-        if hashes.compute_payload_hash() != prefix.envelope.header().payload_hash {
-            return Err(StoreError::Corrupt(location.alias));
-        }
-        let head = prefix.into_head(hashes);
+        let head = prefix.verify_payload(|address, chunk| self.segments.read_written_bytes(address, chunk))?;
+        let head = head.ok_or(StoreError::Corrupt(location.alias))?;
         if !head.hashes.as_table().is_empty() && self.read_head(&location).is_err() {
             self.write_head(&head)?;
         }

@@ -7,19 +7,13 @@ use std::path::Path;
 
 use bytes::Bytes;
 
-use crate::record::{MAX_PREFIX_BYTES, RecordPrefix};
+use crate::error::Result;
+use crate::payload_store::PayloadStore;
+use crate::record::{MAX_PREFIX_BYTES, RecordHead, RecordPrefix};
 use crate::recovery::is_zero;
 use crate::segments::{SECTOR_BYTES, read_or_fill_zeros};
 
 const WINDOW_BYTES: usize = 64 << 10;
-
-/// A record whose payload matches its envelope. Only its signature can show that the envelope is intact.
-pub struct QuarantinedRecord {
-    pub prefix: RecordPrefix,
-    pub payload: Bytes,
-    /// Where it is in the file.
-    pub offsets: Range<u64>,
-}
 
 pub struct QuarantineReader {
     file: File,
@@ -35,15 +29,16 @@ impl QuarantineReader {
         Ok(Self { file_bytes: file.metadata()?.len(), file, next_offset: 0, has_damaged_bytes: false })
     }
 
-    /// Returns the next record, or `None` at the end of the file.
-    pub fn read_record(&mut self) -> io::Result<Option<QuarantinedRecord>> {
+    /// Returns the next record whose payload matches its envelope, or `None` at the end of the file. Its address is its
+    /// offset in the file. Only its signature can show that the envelope is intact.
+    pub fn read_record(&mut self) -> io::Result<Option<RecordHead>> {
         let mut window = vec![0; WINDOW_BYTES + MAX_PREFIX_BYTES];
         while self.next_offset < self.file_bytes {
             read_or_fill_zeros(&self.file, self.next_offset, &mut window)?;
             for start in (0..WINDOW_BYTES).step_by(SECTOR_BYTES as usize) {
                 if !is_zero(&window[start..][..SECTOR_BYTES as usize]) {
-                    if let Some(record) = self.read_next_payload(&window[start..])? {
-                        self.next_offset = record.offsets.end.next_multiple_of(SECTOR_BYTES);
+                    if let Some(record) = self.verify_next_record(&window[start..])? {
+                        self.next_offset = record.location.get_end_address().next_multiple_of(SECTOR_BYTES);
                         return Ok(Some(record));
                     }
                     self.has_damaged_bytes = true;
@@ -54,13 +49,18 @@ impl QuarantineReader {
         Ok(None)
     }
 
-    /// `bytes` are those from `next_offset` on. The copy may lack the zeros at the end of a payload.
-    fn read_next_payload(&self, bytes: &[u8]) -> io::Result<Option<QuarantinedRecord>> {
+    /// `bytes` are those from `next_offset` on.
+    fn verify_next_record(&self, bytes: &[u8]) -> io::Result<Option<RecordHead>> {
         let Some(prefix) = RecordPrefix::parse_moved(self.next_offset, bytes) else { return Ok(None) };
-        let (location, mut payload) = (prefix.location, vec![0; prefix.location.size_bytes as usize]);
-        read_or_fill_zeros(&self.file, location.get_payload_address(0), &mut payload)?;
-        let is_intact = blake3::hash(&payload) == prefix.envelope.header().payload_hash;
-        let offsets = location.address..location.get_end_address();
-        Ok(is_intact.then(|| QuarantinedRecord { prefix, payload: payload.into(), offsets }))
+        prefix.verify_payload(|offset, chunk| read_or_fill_zeros(&self.file, offset, chunk).map(drop))
+    }
+}
+
+impl PayloadStore for QuarantineReader {
+    /// The file may lack the zeros at the end of a payload.
+    fn read_bytes(&self, offsets: Range<u64>) -> Result<Bytes> {
+        let mut bytes = vec![0; (offsets.end - offsets.start) as usize];
+        read_or_fill_zeros(&self.file, offsets.start, &mut bytes)?;
+        Ok(bytes.into())
     }
 }

@@ -3,13 +3,14 @@
 use std::fs::{self, File};
 use std::path::Path;
 
-use cairn_model::chunk::ChunkHashes;
+use cairn_model::chunk::get_chunk_indexes;
 
 use super::{Adoption, Recovery};
 use crate::error::Result;
 use crate::index::row::find_row;
 use crate::index::write::Durability;
-use crate::quarantine::{QuarantineReader, QuarantinedRecord};
+use crate::payload_store::PayloadStore;
+use crate::quarantine::QuarantineReader;
 use crate::record::{Location, RecordHead};
 use crate::segments::punch_file;
 use crate::space::Allocator;
@@ -32,11 +33,12 @@ impl Recovery<'_> {
     /// Erases each record from the file once the store has a verified copy, and deletes a file that has no other bytes.
     fn adopt_quarantined_file(&mut self, path: &Path, allocator: &mut Allocator) -> Result<()> {
         let (mut reader, mut has_remainder) = (QuarantineReader::open(path)?, false);
-        while let Some(record) = reader.read_record()? {
-            let (alias, offsets) = (record.prefix.location.alias, record.offsets.clone());
-            if self.records.is_signed_by_fleet(&record.prefix.envelope) && self.store_record(record, allocator)? {
-                tracing::info!(%alias, "took an intact record back from the quarantine");
-                punch_file(&File::options().write(true).open(path)?, offsets.start, offsets.end - offsets.start)?;
+        while let Some(head) = reader.read_record()? {
+            let location = head.location;
+            if self.records.is_signed_by_fleet(&head.envelope) && self.store_record(head, &reader, allocator)? {
+                tracing::info!(alias = %location.alias, "took an intact record back from the quarantine");
+                let file = File::options().write(true).open(path)?;
+                punch_file(&file, location.address, location.get_end_address() - location.address)?;
             } else {
                 has_remainder = true;
             }
@@ -47,23 +49,27 @@ impl Recovery<'_> {
         Ok(())
     }
 
-    /// Returns whether the index then lists a local copy of `record` that has been verified.
-    fn store_record(&mut self, record: QuarantinedRecord, allocator: &mut Allocator) -> Result<bool> {
-        let (QuarantinedRecord { prefix, payload, .. }, records) = (record, self.records);
-        if let Some(row) = find_row(&self.index.connection, prefix.location.alias)?.filter(|row| row.is_whole()) {
-            let is_same = row.id_prefix == prefix.envelope.id().to_prefix();
+    /// Returns whether the index then lists a local copy of the record of `head` that has been verified.
+    fn store_record(&mut self, head: RecordHead, reader: &QuarantineReader, allocator: &mut Allocator) -> Result<bool> {
+        let (source, records) = (head.location, self.records);
+        if let Some(row) = find_row(&self.index.connection, source.alias)?.filter(|row| row.is_whole()) {
+            let is_same = row.id_prefix == head.envelope.id().to_prefix();
             return Ok(is_same && !row.is_packed() && row.verify_record(records).is_ok());
         }
         // A tombstone would keep the record from being adopted. The holes of all are punched.
         records.segments.sync_changes()?;
         self.index.commit_change(Durability::Synced, |change| change.clear_tombstones())?;
-        let address = allocator.allocate_range(records.get_range(&Location { address: 0, ..prefix.location }).end);
-        let location = Location { address, ..prefix.location };
-        let head = RecordHead { location, ..prefix.into_head(ChunkHashes::for_payload(&payload)) };
-        let write_payload = records.segments.write_at(location.get_payload_address(0), &payload);
-        if let Err(error) = write_payload.and_then(|()| records.write_head(&head)) {
+        let address = allocator.allocate_range(records.get_range(&Location { address: 0, ..source }).end);
+        let location = Location { address, ..source };
+        let head = RecordHead { location, ..head };
+        let copy_chunk = |index| -> Result<()> {
+            let chunk = reader.read_chunk(&source, &head.hashes, index)?;
+            Ok(records.segments.write_at(location.get_chunk_addresses(index..index + 1).start, &chunk)?)
+        };
+        let result = get_chunk_indexes(&(0..source.size_bytes)).try_for_each(copy_chunk);
+        if let Err(error) = result.and_then(|()| Ok(records.write_head(&head)?)) {
             self.free_record(&location, allocator)?;
-            return Err(error.into());
+            return Err(error);
         }
         let replaced = self.adopt_records(vec![Adoption { head, chunks: None }])?;
         allocator.mark_indexed(address);

@@ -83,3 +83,33 @@ async fn a_robot_without_its_segment_reports_its_unsaved_observations_as_lost_at
         assert_eq!((status.observation_count, status.lost.len()), (0, 2), "{status:?}");
     }
 }
+
+#[tokio::test]
+async fn a_running_node_of_any_role_serves_its_payloads_again_when_their_file_returns() {
+    let check_node = async |name| {
+        let directory = tempfile::tempdir().unwrap();
+        let bundle = copy_released_bundle(name, directory.path());
+        let node = NodeProcess::start(&bundle);
+        let client = node.build_client();
+        let query = serde_json::from_str(r#"{"area": "valley", "select": "all"}"#).unwrap();
+        let features = client.query_area(&query).await.unwrap().features;
+        assert!(!features.is_empty(), "{name}");
+        let expected_count = client.get_status().await.unwrap().observation_count;
+        let path = bundle.join("data/segments/00000000");
+        let bytes = std::fs::read(&path).unwrap();
+        std::fs::write(&path, []).unwrap();
+        for feature in &features {
+            client.get_payload(&feature.properties.header).await.unwrap_err();
+        }
+        std::fs::write(&path, bytes).unwrap();
+        let deadline = std::time::Instant::now() + std::time::Duration::from_secs(120);
+        for feature in &features {
+            while let Err(error) = client.get_payload(&feature.properties.header).await {
+                assert!(std::time::Instant::now() < deadline, "{name}: {error}");
+                tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            }
+        }
+        assert_eq!(client.get_status().await.unwrap().observation_count, expected_count, "{name}");
+    };
+    futures_util::future::join_all(["robot", "satellite", "north"].map(check_node)).await;
+}
