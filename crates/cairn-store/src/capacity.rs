@@ -6,7 +6,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use cairn_model::storage::{INDEX_FOOTPRINT_BYTES, get_capacity_bytes};
+use cairn_model::storage::{INDEX_FOOTPRINT_BYTES, get_allocated_bytes, get_capacity_bytes};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::config::StoreConfig;
@@ -37,6 +37,8 @@ pub struct CapacityMeter {
     retained_bytes: AtomicU64,
     packed_count: AtomicU64,
     packed_bytes: AtomicU64,
+    packed_index_bytes: AtomicU64,
+    reserve_share_bytes: u64,
     /// When a write last failed for lack of space, and the footprint of everything else at that time.
     failed_write: Mutex<Option<(Instant, u64)>>,
     was_limited_by_file_system: AtomicBool,
@@ -55,6 +57,8 @@ impl CapacityMeter {
             retained_bytes: AtomicU64::new(0),
             packed_count: AtomicU64::new(0),
             packed_bytes: AtomicU64::new(0),
+            packed_index_bytes: AtomicU64::new(0),
+            reserve_share_bytes: config.get_reserve_share_bytes(),
             failed_write: Mutex::default(),
             was_limited_by_file_system: AtomicBool::new(false),
             deletion_lock: Mutex::default(),
@@ -64,10 +68,16 @@ impl CapacityMeter {
 
     /// Returns the capacity of a store without damage on a large disk. A packed payload keeps its rows in the index.
     pub fn get_quota_bytes(&self) -> u64 {
-        self.quota_bytes.saturating_sub(self.packed_count.load(Ordering::Relaxed) * INDEX_FOOTPRINT_BYTES)
+        self.quota_bytes.saturating_sub(self.packed_index_bytes.load(Ordering::Relaxed))
     }
 
-    pub fn set_packed_totals(&self, state: &ArchiveState) {
+    /// A long envelope moves into its row with the payload's release, and can take the row past its footprint. So the
+    /// packed payloads are charged the whole index, less a share of the reserve, within what their rows can take.
+    pub fn set_packed_totals(&self, state: &ArchiveState, index_bytes: u64) {
+        let [min_bytes, max_bytes] =
+            [INDEX_FOOTPRINT_BYTES, get_allocated_bytes(1)].map(|bytes| state.packed_count * bytes);
+        let charged_bytes = index_bytes.saturating_sub(self.reserve_share_bytes).clamp(min_bytes, max_bytes);
+        self.packed_index_bytes.store(charged_bytes, Ordering::Relaxed);
         self.packed_count.store(state.packed_count, Ordering::Relaxed);
         self.packed_bytes.store(state.packed_footprint_bytes, Ordering::Relaxed);
     }

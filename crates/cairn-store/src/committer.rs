@@ -16,6 +16,7 @@ use crate::index::row::{find_row, is_current_row};
 use crate::index::summaries::{WINDOW_ARRIVAL_COUNT, summarize_window};
 use crate::index::write::{Durability, Index};
 use crate::packs::{FIRST_PACKED_ADDRESS, read_archive_state};
+use crate::upgrade::read_index_bytes;
 use crate::volume::{Extent, Volume};
 
 /// Only a bulk load has this many jobs waiting. A large group writes each page of the index by id once, not once per row.
@@ -126,8 +127,9 @@ impl Committer {
         let (results, effects) = result?;
         volume.directory.write_generation(self.index.synced_state.generation, !is_recoverable);
         if changes.iter().any(|change| matches!(change, Change::Packs(_) | Change::Quarantine { .. })) {
-            match read_archive_state(&self.index.connection) {
-                Ok(state) => volume.capacity.set_packed_totals(&state),
+            let connection = &self.index.connection;
+            match read_archive_state(connection).and_then(|state| Ok((state, read_index_bytes(connection)?))) {
+                Ok((state, index_bytes)) => volume.capacity.set_packed_totals(&state, index_bytes),
                 Err(error) => volume.report_index_damage(&error),
             }
         }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use cairn_model::storage::StorageProfile;
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, fallocate, statvfs};
+use rustix::fs::{FallocateFlags, IFlags, fallocate, ioctl_getflags, ioctl_setflags, statfs, statvfs};
 
 use crate::binding::Binding;
 use crate::config::{DurableStep, FaultInjector, StoreConfig};
@@ -83,6 +83,17 @@ pub fn is_nearly_full(directory: &Path) -> bool {
     measure_file_system(directory).is_some_and(|space| space.available_bytes < 2 * MAX_RESERVED_SPACE_BYTES)
 }
 
+/// Makes Btrfs overwrite in place the files that are later created in the directory `path`, or the empty file `path`.
+/// Otherwise each write to the index needs a new block, and one to its shared memory raises SIGBUS on a full disk.
+fn disable_copy_on_write(path: &Path) {
+    let set_flag = |file: File| Ok(ioctl_setflags(&file, ioctl_getflags(&file)? | IFlags::NOCOW)?);
+    if statfs(path).is_ok_and(|status| status.f_type == libc::BTRFS_SUPER_MAGIC)
+        && let Err(error) = File::open(path).and_then(set_flag)
+    {
+        tracing::debug!(%error, ?path, "cannot disable copy-on-write");
+    }
+}
+
 /// Refuses the directory unless `identity` is that of the node in `config`.
 pub fn check_owner(config: &StoreConfig, identity: &Identity) -> Result<()> {
     let (name, role) = (config.get_node_name(), config.get_profile().name);
@@ -122,6 +133,9 @@ impl Directory {
         };
         let bound_identity = Binding::read_checked(config)?;
         fs::create_dir_all(path.join(SEGMENT_DIRECTORY))?;
+        // The segments have their own directory, and so keep the checksums of Btrfs.
+        disable_copy_on_write(&path);
+        disable_copy_on_write(&path.join(GENERATION_FILE));
         let identity = match bound_identity.or(stored_identity) {
             Some(identity) if identity.is_verified() => identity,
             unverified => {

@@ -36,12 +36,13 @@ pub use self::triage::is_zero;
 use self::triage::{Finding, Triage};
 use crate::committer::Committer;
 use crate::config::StoreConfig;
-use crate::directory::{Directory, read_generation};
+use crate::directory::{Directory, is_nearly_full, read_generation};
 use crate::error::{Result, StoreError};
 use crate::index::INDEX_FILE;
 use crate::index::consistency::{check_consistency, check_structure};
 use crate::index::damage::{
-    DamagedRange, clear_damaged_ranges, insert_damaged_range, insert_loss, read_damaged_ranges, read_losses,
+    DamagedRange, clear_damaged_ranges, delete_damaged_range, insert_damaged_range, insert_loss, read_damaged_ranges,
+    read_losses,
 };
 use crate::index::file::IndexFile;
 use crate::index::headers::read_restored_headers;
@@ -54,13 +55,15 @@ use crate::packs::read_archive_state;
 use crate::record::{Location, RecordHead, Records};
 use crate::retention::index_record;
 use crate::space::Allocator;
-use crate::upgrade::upgrade_index;
+use crate::upgrade::{read_index_bytes, upgrade_index};
 use crate::volume::{Space, Volume};
 use crate::zero_fill::ZeroFill;
 
 /// A larger index would take too long to read at a start. Its damage is found when a read meets it.
 const MAX_CHECKED_INDEX_BYTES: u64 = 32 << 20;
 const ADOPTION_BATCH_COUNT: usize = 1024;
+/// The log of one such batch fits in the reserved space.
+const FULL_DISK_BATCH_COUNT: usize = 16;
 
 /// How much of the directory an opening examines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -114,11 +117,13 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
     let (recovered, rebuild_cause) = match first_result {
         Err(StoreError::IndexDamaged(cause) | StoreError::IndexUnreadable(cause)) => {
             tracing::warn!(%cause, "rebuilding the damaged index from the records");
-            let rebuild_index = |_| {
+            let rebuild_index = |has_failed: bool| {
+                let is_disk_full = has_failed || is_nearly_full(&config.directory);
                 let salvage = Salvage::prepare(&directory, &index_file, &records, is_forced)?;
                 directory.write_identity()?;
                 index_file.delete_files()?;
-                Recovery::new(config, &directory, &records, &index_file)?.rebuild_index(&salvage)
+                Recovery { is_disk_full, ..Recovery::new(config, &directory, &records, &index_file)? }
+                    .rebuild_index(&salvage)
             };
             (directory.retry_with_reserved_space(rebuild_index)?, Some(cause))
         }
@@ -134,7 +139,7 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
     let space =
         Space { allocator, zero_fill, used_bytes: index.state.footprint_bytes - archive_state.packed_footprint_bytes };
     let volume = Arc::new(Volume::new(config, directory, records, space, index.state.scrub_cursor));
-    volume.capacity.set_packed_totals(&archive_state);
+    volume.capacity.set_packed_totals(&archive_state, read_index_bytes(&index.connection)?);
     volume.change_retained(|ranges| retained.into_iter().for_each(|range| ranges.insert_range(range, None)));
     *volume.unreadable.lock() = unreadable;
     let mut partial_extents = BTreeMap::new();
@@ -174,12 +179,22 @@ struct Recovery<'a> {
     index: Index,
     /// What the index had in custody before its rebuild.
     salvaged_custody: AliasSet,
+    /// There may be no room for a log beside the index that is being rebuilt.
+    is_disk_full: bool,
 }
 
 impl<'a> Recovery<'a> {
     fn new(config: &'a StoreConfig, directory: &'a Directory, records: &'a Records, file: &IndexFile) -> Result<Self> {
         let index = Index::open(config, file, records)?;
-        Ok(Self { config, profile: directory.profile, directory, records, index, salvaged_custody: AliasSet::new() })
+        Ok(Self {
+            config,
+            profile: directory.profile,
+            directory,
+            records,
+            index,
+            salvaged_custody: AliasSet::new(),
+            is_disk_full: false,
+        })
     }
 
     /// `has_evicted`: an upgrade has freed records whose rows remain.
@@ -222,8 +237,16 @@ impl<'a> Recovery<'a> {
             change.start_epoch()?;
             salvage.restore_tables(change)
         })?;
+        self.empty_log_if_full()?;
         self.salvaged_custody = salvage.get_custody();
         self.reclaim_gaps(0, u64::MAX)
+    }
+
+    fn empty_log_if_full(&self) -> Result<()> {
+        if self.is_disk_full {
+            self.index.connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?;
+        }
+        Ok(())
     }
 
     fn check_index(&self, min_generation: i64, is_repair: bool) -> Result<()> {
@@ -313,8 +336,9 @@ impl<'a> Recovery<'a> {
                 gap.start = self.records.get_range(&head.location).end;
                 batch.push(Adoption { head, chunks: None });
                 found_count += 1;
-                if batch.len() == ADOPTION_BATCH_COUNT {
+                if batch.len() == if self.is_disk_full { FULL_DISK_BATCH_COUNT } else { ADOPTION_BATCH_COUNT } {
                     self.adopt_records(std::mem::take(&mut batch))?;
+                    self.empty_log_if_full()?;
                 }
             }
         }
@@ -341,6 +365,8 @@ impl<'a> Recovery<'a> {
             let mut replaced = Vec::new();
             for Adoption { head, chunks } in adoptions {
                 if !tombstone.exists([head.location.address as i64])? {
+                    // The salvage's range of this record would only take space in the index.
+                    delete_damaged_range(change.connection, &self.records.get_range(&head.location))?;
                     replaced.extend(index_record(change, &head, chunks, fleet)?.map(|row| row.location));
                 }
             }

@@ -29,7 +29,7 @@ pub fn measure_available_bytes(directory: &Path) -> u64 {
     measure_file_system(directory).map_or(u64::MAX, |space| space.available_bytes)
 }
 
-fn read_index_bytes(connection: &Connection) -> Result<u64> {
+pub fn read_index_bytes(connection: &Connection) -> Result<u64> {
     let page_count: u32 = connection.pragma_query_value(None, "page_count", |row| row.get(0))?;
     Ok(u64::from(page_count) * PAGE_BYTES as u64)
 }

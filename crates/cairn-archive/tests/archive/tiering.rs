@@ -5,7 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use cairn_archive::ArchiveSettings;
+use cairn_model::footprint::Outline;
+use cairn_model::grid::Position;
 use cairn_model::item::CHUNK_BYTES;
+use cairn_model::observation::Metadata;
 use cairn_store::{ListingFilter, Planning, StoreError, check_directory};
 
 use crate::faulty_objects::{Fault, FaultyObjects};
@@ -161,4 +164,35 @@ fn a_power_loss_before_any_local_step_of_tiering_loses_nothing_and_duplicates_no
         assert!(measure_disk_bytes(&image.path().join("segments")) <= 3 * 4096, "{step:?}");
     };
     assert!(images.try_iter().zip(object_images.try_iter()).map(check_image).count() >= 30);
+}
+
+#[test]
+fn packed_rows_with_long_envelopes_stay_within_the_quota() {
+    const STORAGE_BYTES: u64 = 4 << 20;
+    let (disk, objects) = (Disk::with_quota(STATION, STORAGE_BYTES), create_objects());
+    let station = Station::open(&disk, &objects);
+    let create_scan = |sequence| {
+        let metadata = Metadata { kind: "terrain_scan".into(), ..create_metadata(sequence) };
+        let create_vertex = |index| {
+            let (sine, cosine) = (f64::from(index) / 64.0 * std::f64::consts::TAU).sin_cos();
+            Position::from_degrees(metadata.position.lat() + 0.0012 * sine, metadata.position.lon() + 0.003 * cosine)
+        };
+        let outline = Outline::Polygon { rings: vec![(0..64).map(|index| create_vertex(index).unwrap()).collect()] };
+        let properties = format!("{{{:700}}}", "");
+        Sample::with_metadata(sequence, 900, Metadata { outline: Some(outline), properties, ..metadata })
+    };
+    let has_room = || {
+        let capacity = station.store.measure_capacity();
+        capacity.used_bytes + 6144 <= capacity.capacity_bytes
+    };
+    let mut sequences = 0..;
+    while has_room() {
+        while has_room() {
+            receive_sample(&station.store, &create_scan(sequences.next().unwrap())).unwrap();
+        }
+        station.pack_everything();
+    }
+    assert!(sequences.start > 700, "{sequences:?}");
+    let disk_bytes = measure_disk_bytes(disk.path());
+    assert!(disk_bytes <= STORAGE_BYTES, "{disk_bytes} bytes for {sequences:?}");
 }

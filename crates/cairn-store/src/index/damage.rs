@@ -54,6 +54,13 @@ pub fn insert_damaged_range(connection: &Connection, range: &DamagedRange) -> Re
     Ok(())
 }
 
+/// Deletes the range that has exactly `addresses`.
+pub fn delete_damaged_range(connection: &Connection, addresses: &Range<u64>) -> Result<()> {
+    let sql = "DELETE FROM damaged_ranges WHERE address = ? AND end_address = ?";
+    connection.prepare_cached(sql)?.execute([addresses.start, addresses.end].map(u64::cast_signed))?;
+    Ok(())
+}
+
 /// Removes `addresses` from the ranges that overlap them.
 pub fn remove_damaged_addresses(connection: &Connection, addresses: &Range<u64>) -> Result<()> {
     let sql = "DELETE FROM damaged_ranges WHERE address < ? AND end_address > ? RETURNING *";

@@ -5,6 +5,8 @@ use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
+use futures_util::{StreamExt, TryStreamExt, stream};
+
 use crate::support::*;
 
 /// The released robot, with its data on a 24 MiB ext4 with 1 KiB blocks. The mount ends with `holder`.
@@ -19,15 +21,19 @@ impl SmallDisk {
     }
 
     fn mount_bundle(bundle: PathBuf) -> Option<Self> {
-        edit_config(&bundle, |config| config["storage_bytes"] = 1_000_000_000.into());
         let script = "mkfs.ext4 -q -m 0 -b 1024 -d data disk.img 24M >&2 && mount -o loop disk.img data \
 && fallocate -l 250000 data/ballast && echo && exec cat";
+        Self::mount_with_script(bundle, script)
+    }
+
+    fn mount_with_script(bundle: PathBuf, script: &str) -> Option<Self> {
+        edit_config(&bundle, |config| config["storage_bytes"] = 1_000_000_000.into());
         let mut command = Command::new("unshare");
         command.args(["--mount", "sh", "-c", script]).current_dir(&bundle).stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut disk = Self { holder: command.stderr(Stdio::null()).spawn().unwrap(), bundle };
         let is_mounted = disk.holder.stdout.take().unwrap().read_exact(&mut [0]).is_ok();
         if !is_mounted {
-            eprintln!("Skipped: this user or system cannot mount an ext4 image.");
+            eprintln!("Skipped: this user or system cannot create and mount the image.");
         }
         is_mounted.then_some(disk)
     }
@@ -145,4 +151,44 @@ async fn an_upgrade_evicts_cache_to_make_room() {
         client.get_payload(&feature.properties.header).await.unwrap();
     }
     assert!((1..8).contains(&client.get_status().await.unwrap().observation_count));
+}
+
+#[tokio::test]
+async fn a_robot_rebuilds_its_index_on_a_full_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let Some(disk) = SmallDisk::mount(directory.path()) else { return };
+    let node = disk.start_node();
+    let client = node.build_client();
+    let put_payloads = (0..1200_u32).map(|index| put_payload(&client, index.to_be_bytes().into()));
+    stream::iter(put_payloads).buffer_unordered(16).try_collect::<Vec<_>>().await.unwrap();
+    drop(node);
+    // A clean stop deletes the log.
+    let mut command = disk.build_command();
+    assert!(command.arg("repair").arg(&disk.bundle).output().unwrap().status.success());
+    fs::write(Path::new(&disk.get_filler_path()).with_file_name("generation"), i64::MAX.to_be_bytes()).unwrap();
+    disk.fill_disk();
+    let status = disk.start_node().build_client().get_status().await.unwrap();
+    assert!(status.backlog.count >= 1202 && status.lost.is_empty(), "{status:?}");
+}
+
+#[tokio::test]
+async fn a_robot_reads_commits_and_starts_on_a_full_btrfs() {
+    let directory = tempfile::tempdir().unwrap();
+    let script = "truncate -s 200M disk.img && mkfs.btrfs -q disk.img >&2 && mv data old && mkdir data \
+&& mount -o loop disk.img data && cp -rT old data && echo && exec cat";
+    let Some(disk) = SmallDisk::mount_with_script(copy_released_bundle("robot", directory.path()), script) else {
+        return;
+    };
+    let sync_disk = || rustix::fs::syncfs(File::open(disk.get_filler_path()).unwrap()).unwrap();
+    let query = serde_json::from_str(r#"{"area": "valley", "select": "all"}"#).unwrap();
+    for _ in 0..2 {
+        let node = disk.start_node();
+        let client = node.build_client();
+        for bytes_per_day in 1..4 {
+            disk.fill_disk();
+            sync_disk();
+            assert!(!client.query_area(&query).await.unwrap().features.is_empty());
+            client.put_download_budget(Some(bytes_per_day << 20)).await.unwrap();
+        }
+    }
 }
