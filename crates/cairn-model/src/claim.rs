@@ -75,6 +75,10 @@ pub struct DiskHistory {
     /// The station has been catching up since `loss_id` last changed.
     #[prost(bool, tag = "5")]
     pub is_recovering: bool,
+    /// The station's entry in [`crate::fleet::Retractions::readmission_numbers`] when it signed, or 0. `None` from a release
+    /// up to 0.3.0.
+    #[prost(uint64, optional, tag = "15")]
+    pub readmission_number: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]
@@ -92,6 +96,12 @@ pub struct EarlierIncarnation {
 impl Incarnations {
     pub fn get_current(&self) -> Option<u64> {
         self.valid.last().copied()
+    }
+
+    /// Returns whether the station signed this record before it knew of the readmission `number`. Its disk may have been
+    /// replaced while it was revoked, so none of its receipts counts on such a record.
+    pub fn precedes_readmission(&self, number: u64) -> bool {
+        self.history.as_ref().and_then(|history| history.readmission_number).is_some_and(|known| known < number)
     }
 
     /// Keeps void what `previous`, an older record of the same station, had revoked. A rolled-back disk may not know.

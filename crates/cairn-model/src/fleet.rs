@@ -1,6 +1,6 @@
 //! The fleet as the state machine sees it: the decoded content of the operator's manifest.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, Range};
 use std::sync::{Arc, OnceLock};
 
@@ -147,6 +147,8 @@ impl FromIterator<Area> for Areas {
 pub struct Retractions {
     pub id_prefixes: BTreeSet<u64>,
     pub periods: Vec<(NodeId, Range<Timestamp>)>,
+    /// By station whose revocation is undone: the number of the manifest that undid it.
+    pub readmission_numbers: BTreeMap<NodeId, u64>,
 }
 
 impl Retractions {

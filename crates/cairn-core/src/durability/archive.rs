@@ -424,6 +424,8 @@ impl Archive {
         if !self.is_catching_up() {
             self.incarnations.finish_recovery();
         }
+        let readmission_number = view.context.fleet().retractions.readmission_numbers.get(&view.context.id());
+        self.incarnations.set_readmission_number(readmission_number.copied().unwrap_or(0));
         let own_key = RecordKey { kind: RecordKind::INCARNATIONS, subject: 0, author: view.context.id() };
         self.incarnations.add_ancestors(view.records.iter_versions(own_key), self.is_record_shared);
         if let Some(record) = self.incarnations.take_changed_record() {

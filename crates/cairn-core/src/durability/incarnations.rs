@@ -96,6 +96,11 @@ impl IncarnationLog {
         self.needs_publication = true;
     }
 
+    /// See [`DiskHistory::readmission_number`].
+    pub fn set_readmission_number(&mut self, number: u64) {
+        self.needs_publication |= get_history(&mut self.record).readmission_number.replace(number) != Some(number);
+    }
+
     /// Notes that the station is not catching up.
     pub fn finish_recovery(&mut self) {
         self.needs_publication |= std::mem::take(&mut get_history(&mut self.record).is_recovering);

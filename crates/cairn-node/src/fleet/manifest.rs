@@ -419,6 +419,10 @@ impl Manifest {
         }
         for (member, index) in self.members.iter().zip(0..) {
             retractions.periods.extend(member.revoked_from.map(|cutoff| (NodeId(index), cutoff..Timestamp::MAX)));
+            if member.revoked_from.is_none() && member.revocation_number > 0 && member.to_member().role == Role::Station
+            {
+                retractions.readmission_numbers.insert(NodeId(index), member.revocation_number);
+            }
         }
         Ok(Fleet {
             created_at,
