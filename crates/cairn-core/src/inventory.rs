@@ -14,6 +14,7 @@ use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::item::{ByteRange, CHUNK_BYTES, Item};
 use cairn_model::sequence_set::SequenceSet;
 use cairn_model::storage::{RestoredState, StorageClass, get_allocated_bytes};
+use cairn_model::value::KindSet;
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
@@ -540,6 +541,15 @@ impl Inventory {
     /// Returns the held payloads whose kind the manifest lacked when their items were made.
     pub fn collect_unknown_kinds(&self) -> AliasSet {
         self.unknown_kinds.clone()
+    }
+
+    /// Treats the items of `kinds` as of unknown kinds, because those indexes have other meanings.
+    pub fn invalidate_kinds(&mut self, kinds: KindSet) {
+        let items = self.iter_all_items().filter(|item| item.kind.is_some() && kinds.contains(item.kind));
+        for item in Vec::from_iter(items.map(|item| Item { kind: None, ..Item::clone(item) })) {
+            self.unknown_kinds.insert(item.alias);
+            self.items.insert(Arc::new(item));
+        }
     }
 
     /// Replaces the items of held payloads with versions of another kind. Returns whether any has changed.

@@ -365,6 +365,12 @@ impl Node {
         for peer in self.services.links.list_peers().into_iter().filter(|peer| fleet.get_role(*peer).is_none()) {
             self.reject_link(peer, "the manifest revokes the peer".into());
         }
+        if fleet::collect_renumbered_kinds(&previous, &fleet).0 != 0 {
+            // What the peers have stated and requested names kinds by index.
+            for peer in self.services.links.list_peers() {
+                self.reject_link(peer, "the manifest renumbers the kinds".into());
+            }
+        }
         fleet::apply_fleet(&mut self.services, &mut *self.role, &previous);
     }
 

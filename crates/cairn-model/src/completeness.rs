@@ -64,6 +64,22 @@ pub struct CompletenessMarks {
     /// The retracted periods whose headers the marks leave out. See [`hash_retracted_periods`].
     #[prost(fixed64, repeated, tag = "3")]
     pub retraction_hashes: Vec<u64>,
+    /// What the indexes of kinds mean in the marks and in the table. See [`hash_kind_names`].
+    #[prost(fixed32, repeated, tag = "20")]
+    pub kind_hashes: Vec<u32>,
+}
+
+/// Returns a hash of the name of each kind of `fleet`, by index.
+pub fn hash_kind_names(fleet: &Fleet) -> Vec<u32> {
+    let hashes = fleet.model.kinds.iter().map(|kind| blake3::hash(kind.name.as_bytes()));
+    hashes.map(|hash| u32::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))).collect()
+}
+
+/// Returns the first index that names different kinds in two results of [`hash_kind_names`], and all later ones. There are
+/// none unless two copies of the operator's directory have each added a kind.
+pub fn find_renumbered_kinds(left_hashes: &[u32], right_hashes: &[u32]) -> KindSet {
+    let first_index = left_hashes.iter().zip(right_hashes).position(|(left, right)| left != right);
+    KindSet(first_index.map_or(0, |index| u64::MAX << index))
 }
 
 /// Returns one hash for each retracted period of `fleet`, sorted and without repeats.
@@ -111,7 +127,8 @@ impl<'a> AreaMarks<'a> {
         let zones = list_zones_of_tiles(tiles, fleet.model.resolution);
         // The write that removes invalid marks may be outstanding, or may have failed.
         let is_valid = marks.version == COMPLETENESS_VERSION
-            && !has_undone_retraction(&marks.retraction_hashes, &hash_retracted_periods(fleet));
+            && !has_undone_retraction(&marks.retraction_hashes, &hash_retracted_periods(fleet))
+            && find_renumbered_kinds(&marks.kind_hashes, &hash_kind_names(fleet)).0 == 0;
         let covers_area = |mark: &&CompletenessMark| {
             is_valid && !tiles.is_empty() && zones.iter().all(|zone| mark.zones.binary_search(&zone.0).is_ok())
         };

@@ -112,6 +112,9 @@ pub struct HeaderRequest {
     /// Identifies the retracted periods in the requester's manifest.
     #[prost(fixed64, tag = "11")]
     pub retraction_digest: u64,
+    /// See [`crate::completeness::hash_kind_names`]. Releases up to 0.3.0 send none.
+    #[prost(fixed32, repeated, tag = "20")]
+    pub kind_hashes: Vec<u32>,
 }
 
 /// The requester's table is full, and has no space for the blocks of `source` whose latest capture is at or before these

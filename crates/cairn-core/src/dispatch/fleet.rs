@@ -3,8 +3,10 @@
 
 use std::sync::Arc;
 
+use cairn_model::completeness::{find_renumbered_kinds, hash_kind_names};
 use cairn_model::fleet::{Fleet, Role};
 use cairn_model::item::Item;
+use cairn_model::value::KindSet;
 
 use super::headers::apply_manifest;
 use super::links::{plan_links, request_unblocked_claims};
@@ -13,6 +15,11 @@ use crate::gossip::repeat_requests;
 use crate::location::Location;
 use crate::role::RoleHandler;
 use crate::services::Services;
+
+/// Returns the indexes of kinds whose meaning differs between two manifests.
+pub fn collect_renumbered_kinds(previous: &Fleet, current: &Fleet) -> KindSet {
+    find_renumbered_kinds(&hash_kind_names(previous), &hash_kind_names(current))
+}
 
 /// The manifest in the context has just replaced `previous`, and the links to revoked nodes are closed.
 pub fn apply_fleet(services: &mut Services, role: &mut dyn RoleHandler, previous: &Fleet) {
@@ -36,6 +43,7 @@ pub fn apply_fleet(services: &mut Services, role: &mut dyn RoleHandler, previous
     }
     apply_manifest(services, role.get_archive().is_some_and(|archive| archive.count_retired_items() > 0));
     if previous.model != fleet.model {
+        services.inventory.invalidate_kinds(collect_renumbered_kinds(previous, &fleet));
         reload_unknown_kinds(services);
     }
     if previous.model != fleet.model || previous.retractions != fleet.retractions {

@@ -71,6 +71,11 @@ impl Omissions {
         }
     }
 
+    /// Returns the latest omission of any of `kinds`.
+    pub fn find_latest(&self, kinds: KindSet) -> Option<Timestamp> {
+        self.0.iter().filter(|(kind, _)| kinds.contains_index(**kind as usize)).map(|(_, time)| *time).max()
+    }
+
     pub fn insert_all(&mut self, other: &Self) {
         other.0.iter().for_each(|(kind, latest_at)| self.record_omission(KindSet(1 << kind), *latest_at));
     }

@@ -218,6 +218,7 @@ impl HeaderLink {
             lists_needed: self.settings.replies_to_requests(),
             max_bytes: Some(budget_bytes.min(space_bytes)).filter(|bytes| *bytes < u64::MAX),
             retraction_digest: rules.compute_retraction_digest(),
+            kind_hashes: rules.kind_hashes().to_vec(),
             ..describe_request(table, &self.get_requested_scope(table), retention_start, self.peer_encoding, now)
         };
         let parts = split_request(request, aliases).into_iter();

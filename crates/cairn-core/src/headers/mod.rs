@@ -30,7 +30,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{AliasSet, StreamId};
-use cairn_model::completeness::{COMPLETENESS_VERSION, KindSince};
+use cairn_model::completeness::{COMPLETENESS_VERSION, KindSince, find_renumbered_kinds};
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::grid::Tile;
 use cairn_model::header_block::get_header_allocated_bytes;
@@ -133,7 +133,7 @@ impl HeaderExchange {
     }
 
     /// Applies a new manifest. `held` is the node's whole payloads. Returns whether their headers are copied again,
-    /// because the kinds have changed or a retraction is undone.
+    /// because the kinds have changed or a retraction is undone. If it renumbers kinds, the caller has closed all links.
     pub fn set_fleet(&mut self, fleet: &Fleet, held: &AliasSet) -> bool {
         let previous = std::mem::replace(&mut self.rules, HeaderRules::new(fleet));
         if previous == self.rules {
@@ -331,6 +331,12 @@ impl HeaderExchange {
         let new_id = self.generate_id();
         let Some(link) = self.links.get_mut(&peer) else { return Ok(()) };
         match body {
+            // Batches and claims name kinds by index.
+            Some(HeaderBody::Request(part))
+                if find_renumbered_kinds(&part.kind_hashes, self.rules.kind_hashes()).0 != 0 =>
+            {
+                self.close_link(peer)
+            }
             Some(HeaderBody::Request(part)) => {
                 let request = RequestMessage { request_id, peer_kinds, encoding, part };
                 link.receive_request(request, new_id, &mut self.recent_requests, &self.table, &self.rules, now)?;
@@ -471,6 +477,9 @@ impl HeaderExchange {
     pub fn poll_actions(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
         actions.append(&mut self.actions);
         self.apply_clock_reading(now);
+        if self.batch_writes.is_empty() {
+            self.table.adopt_kind_indexes(&self.rules);
+        }
         let sends_claims = self.settings.role == Role::Station && self.links.values().any(HeaderLink::sends_claims);
         // After a burst of puts, waiting for the tick would only let the copies pile up.
         let may_copy = self.is_copy_due || (self.settings.role == Role::Robot && self.table.copies().has_full_write());

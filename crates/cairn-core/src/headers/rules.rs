@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use cairn_model::Timestamp;
-use cairn_model::completeness::hash_retracted_periods;
+use cairn_model::completeness::{hash_kind_names, hash_retracted_periods};
 use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::grid::Resolution;
 use cairn_model::value::{Kind, KindId, KindSet};
@@ -14,6 +14,7 @@ const MIN_RETENTION_CYCLES: i64 = 8;
 #[derive(Clone, Debug, PartialEq)]
 pub struct HeaderRules {
     resolution: Resolution,
+    kind_hashes: Vec<u32>,
     distinct_kinds: KindSet,
     /// By kind.
     max_ages_ms: Vec<i64>,
@@ -31,6 +32,7 @@ impl HeaderRules {
         let distinct_kinds = model.kinds.iter().filter(|kind| kind.is_distinct);
         Self {
             resolution: model.resolution,
+            kind_hashes: hash_kind_names(fleet),
             distinct_kinds: model.get_distinct_kinds(),
             max_ages_ms: model.kinds.iter().map(get_max_age_ms).collect(),
             retention_ms: distinct_kinds.map(get_max_age_ms).fold(MIN_RETENTION_CYCLES * fleet.cycle_ms, i64::max),
@@ -41,6 +43,11 @@ impl HeaderRules {
 
     pub fn resolution(&self) -> Resolution {
         self.resolution
+    }
+
+    /// See [`hash_kind_names`].
+    pub fn kind_hashes(&self) -> &[u32] {
+        &self.kind_hashes
     }
 
     pub fn distinct_kinds(&self) -> KindSet {

@@ -11,7 +11,9 @@ use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet, EncodedAliasSet};
 use cairn_model::clock::{CLOCK_TOLERANCE_MS, has_stepped, is_plausible_time};
-use cairn_model::completeness::{COMPLETENESS_VERSION, CompletenessMarks, KindSince, has_undone_retraction};
+use cairn_model::completeness::{
+    COMPLETENESS_VERSION, CompletenessMarks, KindSince, find_renumbered_kinds, has_undone_retraction,
+};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::grid::Tile;
 use cairn_model::header_block::{BlockKey, HeaderBlock};
@@ -102,6 +104,10 @@ pub struct HeaderTable {
     uncopied_tiles: BTreeSet<Tile>,
     /// Removed from the index, and not yet part of a write.
     pending_deletions: Vec<BlockKey>,
+    /// What the indexes of kinds mean on the disk. See [`Self::adopt_kind_indexes`].
+    kind_hashes: Vec<u32>,
+    /// The indexes that mean other kinds in the manifest. No block with one of them is kept, and no claim is made or taken.
+    renumbered_kinds: KindSet,
     needs_update: bool,
     write_in_progress: Option<LocalWrite>,
     write_started_at: Timestamp,
@@ -151,7 +157,8 @@ impl HeaderTable {
         if is_undone || !is_current_version {
             claims.clear();
         }
-        if is_undone || state.distinct_kinds != rules.distinct_kinds().0 {
+        let is_renumbered = find_renumbered_kinds(&restored.marks.kind_hashes, rules.kind_hashes()).0 != 0;
+        if is_undone || is_renumbered || state.distinct_kinds != rules.distinct_kinds().0 {
             state = StoredState::default();
         } else if state.all_kinds != rules.get_all_kinds().0 {
             state = StoredState { copied_kinds: state.copied_kinds, ..StoredState::default() };
@@ -177,6 +184,8 @@ impl HeaderTable {
             copies: PayloadCopies::new(archived, state.copied, KindSet(state.copied_kinds)),
             uncopied_tiles: BTreeSet::new(),
             pending_deletions: Vec::new(),
+            kind_hashes: restored.marks.kind_hashes,
+            renumbered_kinds: KindSet(0),
             needs_update: is_undone,
             write_in_progress: None,
             write_started_at: 0,
@@ -188,6 +197,7 @@ impl HeaderTable {
             clock_timer: Timer::default(),
         };
         table.delete_retracted(rules);
+        table.delete_renumbered(rules);
         if role == Role::Station {
             table.record_unlisted_payloads(rules);
         }
@@ -259,7 +269,9 @@ impl HeaderTable {
             self.claims.clear();
         }
         let has_new_kinds =
-            (previous.distinct_kinds(), previous.get_all_kinds()) != (rules.distinct_kinds(), rules.get_all_kinds());
+            (previous.distinct_kinds(), previous.kind_hashes()) != (rules.distinct_kinds(), rules.kind_hashes());
+        self.renumbered_kinds.0 |= find_renumbered_kinds(previous.kind_hashes(), rules.kind_hashes()).0;
+        self.delete_renumbered(rules);
         if is_undone || has_new_kinds {
             self.clear_skipped(rules);
             self.copies.restart_copies(held);
@@ -270,6 +282,36 @@ impl HeaderTable {
         }
         self.delete_retracted(rules);
         is_undone || has_new_kinds
+    }
+
+    /// Withdraws the claims, and deletes the blocks that have a renumbered kind, if there is such a kind.
+    fn delete_renumbered(&mut self, rules: &HeaderRules) {
+        self.renumbered_kinds.0 |= find_renumbered_kinds(&self.kind_hashes, rules.kind_hashes()).0;
+        if self.renumbered_kinds.0 != 0 {
+            self.claims.clear();
+            let blocks = self
+                .index
+                .iter_blocks()
+                .filter(|(_, block)| block.content.select_kind_bits(self.renumbered_kinds) != 0);
+            self.delete_blocks(blocks.map(|(key, _)| key).collect(), rules);
+        }
+    }
+
+    /// Records the manifest's indexes of kinds on the disk, once that has no block with other ones. No batch may be in
+    /// the course of being written.
+    pub fn adopt_kind_indexes(&mut self, rules: &HeaderRules) {
+        if self.renumbered_kinds.0 != 0 {
+            if !self.is_idle() || !self.pending_deletions.is_empty() {
+                return;
+            }
+            let kinds = std::mem::replace(&mut self.renumbered_kinds, KindSet(0));
+            if let Claims::Station(claims) = &self.claims {
+                self.record_omission(KindSet(kinds.0 & rules.get_all_kinds().0), claims.omissions().find_latest(kinds));
+            }
+        } else if self.kind_hashes == rules.kind_hashes() {
+            return;
+        }
+        (self.kind_hashes, self.needs_update) = (rules.kind_hashes().to_vec(), true);
     }
 
     /// Deletes the blocks that lie in a retracted period, and asks again for what they have displaced.
@@ -397,6 +439,7 @@ impl HeaderTable {
             kinds.retain(|entry| rules.get_all_kinds().contains_index(entry.kind as usize));
         }
         match &mut self.claims {
+            _ if self.renumbered_kinds.0 != 0 => {}
             Claims::Satellite(own) if sender_role != Role::Robot => {
                 let is_replaced = |(own, _): &(HeaderClaim, KindSet)| own.through < claim.through || own.through > now;
                 if sender_role == Role::Station || own.as_ref().is_none_or(is_replaced) {
@@ -422,6 +465,7 @@ impl HeaderTable {
         now: Timestamp,
     ) -> Option<HeaderClaim> {
         let (claim, summary_kinds) = match &self.claims {
+            _ if self.renumbered_kinds.0 != 0 => return None,
             Claims::Station(claims) => {
                 let copied_at = self.copies.get_completed_at(now)?;
                 (claims.build_claim(rules.get_all_kinds(), history_tiles, copied_at)?, rules.get_summary_kinds())
@@ -442,6 +486,12 @@ impl HeaderTable {
         let (mut arrivals, mut retracted) = (Vec::new(), Vec::new());
         for (key, block) in blocks {
             if is_retracted(key, &block, rules) {
+                retracted.push(key);
+                continue;
+            }
+            if block.select_kind_bits(self.renumbered_kinds) != 0 {
+                // Its write began under the previous manifest. Passing through the index records the deletion.
+                self.index.insert_block(key, block, now);
                 retracted.push(key);
                 continue;
             }
@@ -570,7 +620,12 @@ impl HeaderTable {
 
     fn build_update(&self, deletions: Vec<BlockKey>, rules: &HeaderRules, now: Timestamp) -> (LocalWrite, HeaderWrite) {
         let retraction_hashes = rules.retraction_hashes().to_vec();
-        let mut marks = CompletenessMarks { marks: Vec::new(), version: COMPLETENESS_VERSION, retraction_hashes };
+        let mut marks = CompletenessMarks {
+            marks: Vec::new(),
+            version: COMPLETENESS_VERSION,
+            retraction_hashes,
+            kind_hashes: self.kind_hashes.clone(),
+        };
         let mut state = StoredState {
             distinct_kinds: rules.distinct_kinds().0,
             all_kinds: rules.get_all_kinds().0,

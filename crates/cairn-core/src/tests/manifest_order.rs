@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use cairn_model::claim::Incarnations;
 use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::message::{Message, RecordList};
 use cairn_model::record::{Audience, Record, RecordKey, RecordKind, Signer};
@@ -203,4 +204,41 @@ fn comparison_is_repeated_and_ends_if_the_peer_has_retired_an_announced_receipt(
     assert!(station.sent.iter().any(|message| matches!(message, Message::Digest(digest) if digest.needs_digest)));
     announce_records(&mut station, SECOND_STATION, &[]);
     assert!(!station.node.is_catching_up());
+}
+
+#[test]
+fn receipts_of_a_readmitted_station_count_only_once_it_has_confirmed_its_disk() {
+    let mut station = Harness::new(SECOND_STATION);
+    station.advance_clock(1000);
+    let find_record = |station: &Harness| {
+        let mut records = station.entries.values().filter_map(|value| Record::parse(value.clone()).ok());
+        records.find(|record| record.key.kind == RecordKind::INCARNATIONS).unwrap()
+    };
+    let incarnation = station.find_own_record::<Incarnations>(RecordKind::INCARNATIONS).unwrap().valid[0];
+    let mut robot = Harness::new(ROBOT);
+    robot.store_in_custody(0);
+    robot.open_link(SATELLITE);
+    robot.pass_record(SATELLITE, &find_record(&station));
+    robot.pass_record(SATELLITE, &sign_receipt(SECOND_STATION, incarnation, &[0]));
+    change_fleet(&mut robot, true);
+    robot.pass_record(SATELLITE, &sign_incarnations(STATION, 1, &[1], &[]));
+    robot.pass_record(SATELLITE, &sign_receipt(STATION, 1, &[0]));
+    for harness in [&mut robot, &mut station] {
+        Arc::make_mut(&mut harness.config.fleet).retractions.readmission_numbers.insert(SECOND_STATION, 9);
+        change_fleet(harness, false);
+    }
+    assert_eq!(count_released(&robot), 0);
+    robot.pass_record(SATELLITE, &find_record(&station));
+    assert_eq!(count_released(&robot), 1);
+}
+
+#[test]
+fn manifest_that_renumbers_a_kind_closes_the_links_and_one_that_adds_a_kind_does_not() {
+    let mut robot = create_robot();
+    for (names, expected) in [(&["rockfall"][..], false), (&["crevasse", "rockfall"], true)] {
+        let kinds = &mut Arc::make_mut(&mut robot.config.fleet).model.kinds;
+        kinds.splice(1.., names.iter().map(|name| cairn_model::value::Kind::new(*name, 1.0, 3600.0)));
+        change_fleet(&mut robot, false);
+        assert_eq!(robot.close_reason.is_some(), expected);
+    }
 }

@@ -137,6 +137,7 @@ impl Watch {
         let node = &context.node;
         let fleet = node.get_snapshot().fleet.clone();
         let rules = context.cursor_history.get_rules(&fleet);
+        self.query.kinds = parse_kinds(&fleet, self.request.kinds.as_deref())?;
         if let Some(name) = &self.request.area {
             self.cursor.take_if(|cursor| !cursor.rules.has_same_area(&rules, name));
             if !Arc::ptr_eq(&fleet, &self.fleet) {

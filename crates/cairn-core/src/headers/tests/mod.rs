@@ -3,6 +3,7 @@ mod floods;
 mod grouping;
 mod harness;
 mod random_claims;
+mod renumbering;
 mod scale;
 
 use std::collections::BTreeMap;
