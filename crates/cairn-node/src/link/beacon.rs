@@ -3,7 +3,7 @@
 //! None is authenticated, so none can cause more than one datagram of its own size to an address that has not proved that
 //! it listens. They are too short for QUIC packets, so quinn drops them. docs/transport.md has their layout.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use cairn_model::fleet::NodeId;
 
@@ -36,6 +36,8 @@ pub struct Beacon {
 pub struct ReceivedBeacon {
     pub beacon: Beacon,
     pub source: SocketAddr,
+    /// The address to which it was sent, if the socket tells. A NAT or firewall passes only a reply from there.
+    pub local_ip: Option<IpAddr>,
 }
 
 impl Beacon {

@@ -63,15 +63,19 @@ impl PeerDirectory {
             .collect()
     }
 
+    /// Returns the present addresses of `peer`, and then its previous ones.
+    pub fn list_known_addresses(&self, peer: NodeId) -> Vec<SocketAddr> {
+        [self.list_addresses(peer), self.list_previous_addresses(peer)].concat()
+    }
+
     /// Returns whether this node and `peer` are robots that meet outside a published contact.
     pub fn is_encounter(&self, peer: NodeId) -> bool {
         [self.handle.id, peer].map(|node| self.snapshot.fleet.get_role(node)) == [Some(Role::Robot); 2]
             && !matches!(self.find_hint(peer, PathKind::Primary), PlanHint::Scheduled(_))
     }
 
-    /// Returns the peers that have an address, and that this node dials.
-    pub fn iter_dialed_peers(&self) -> impl Iterator<Item = NodeId> {
-        self.addresses.keys().copied().filter(|peer| self.is_dialer(*peer))
+    pub fn iter_addressed_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.addresses.keys().copied().filter(|peer| *peer != self.handle.id)
     }
 
     /// Returns whether the plan has any contact with `peer`.

@@ -118,7 +118,7 @@ async fn receive_probes(socket: Arc<UdpSocket>, beacons: mpsc::Sender<ReceivedBe
             && let Some(beacon @ Beacon { kind: BeaconKind::Probe(_), .. }) = Beacon::decode(&buffer[..length])
         {
             // A probe that finds the queue full counts as lost.
-            let _ = beacons.try_send(ReceivedBeacon { beacon, source });
+            let _ = beacons.try_send(ReceivedBeacon { beacon, source, local_ip: None });
         }
     }
 }

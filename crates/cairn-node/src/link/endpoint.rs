@@ -1,9 +1,8 @@
 //! The node's QUIC endpoints, one per address family, and the handshakes in progress on them.
 
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use cairn_model::fleet::NodeId;
@@ -16,7 +15,7 @@ use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 
 use super::beacon::{Beacon, BeaconKind, ReceivedBeacon};
-use super::profile::LinkProfile;
+use super::profile::{DialTiming, LinkProfile};
 use super::socket::{BeaconSocket, bind_wildcard};
 use super::tls::TlsConfigs;
 
@@ -109,10 +108,10 @@ impl Endpoint {
     }
 
     /// A beacon that cannot be sent counts as lost.
-    pub fn send_beacon(&mut self, kind: BeaconKind, destination: SocketAddr) {
+    pub fn send_beacon(&mut self, kind: BeaconKind, destination: SocketAddr, local_ip: Option<IpAddr>) {
         let beacon = Beacon { sender: self.node, kind };
         if let Ok(family) = self.open_family(destination) {
-            family.socket.send_beacon(beacon, destination);
+            family.socket.send_beacon(beacon, destination, local_ip);
         }
     }
 
@@ -130,22 +129,22 @@ impl Endpoint {
         address: SocketAddr,
         path_kind: PathKind,
         profile: &LinkProfile,
-        answer_timeout: Duration,
+        timing: DialTiming,
     ) -> oneshot::Sender<()> {
         let endpoint = self.open_family(address).map(|family| family.quic.clone());
         let mut config = self.tls.client.clone();
         let node = self.node;
-        config.transport_config(profile.build_transport_config(true));
+        config.transport_config(profile.build_transport_config(true, timing.initial_rtt));
         config.initial_dst_cid_provider(Arc::new(move || create_dial_id(node, path_kind)));
         let (interrupt, interrupted) = oneshot::channel();
         self.spawn_handshake(Some(peer), path_kind, async move {
             let endpoint = endpoint.with_context(|| format!("cannot open a socket for address {address}"))?;
             let mut connecting = endpoint.connect_with(config, address, &crate::fleet::get_server_name(peer))?;
             tokio::select! {
-                answer = timeout(answer_timeout, connecting.handshake_data()) => answer??,
+                answer = timeout(timing.timeout, connecting.handshake_data()) => answer??,
                 _ = interrupted => return Err(ConnectionError::TimedOut.into()),
             };
-            Ok(timeout(3 * answer_timeout, connecting).await??)
+            Ok(timeout(3 * timing.timeout, connecting).await??)
         });
         interrupt
     }
@@ -157,7 +156,7 @@ impl Endpoint {
             return incoming.ignore();
         }
         let mut config = self.tls.server.clone();
-        config.transport_config(profile.build_transport_config(false));
+        config.transport_config(profile.build_transport_config(false, profile.get_acceptor_rtt()));
         let connecting = {
             let _context = self.workers.enter();
             incoming.accept_with(Arc::new(config))

@@ -100,7 +100,7 @@ impl LinkManager {
                     self.search_timers = SearchTimers::default();
                     wake_at = wake_at.min(Instant::now() + MIN_REAL_INTERVAL);
                 }
-                Some(beacon) = self.beacons.recv() => self.handle_beacon(beacon),
+                Some(beacon) = self.beacons.recv() => self.handle_beacon(&beacon),
                 Some(event) = self.endpoint.receive_event() => match event {
                     EndpointEvent::Dialed(incoming) => self.accept_dial(*incoming).await,
                     EndpointEvent::HandshakeFinished { dialed_peer, path_kind, result } => {
@@ -132,13 +132,14 @@ impl LinkManager {
         self.handle.reporter.clock.to_real_duration(node_ms).max(MIN_REAL_INTERVAL)
     }
 
-    fn handle_beacon(&mut self, ReceivedBeacon { beacon: Beacon { sender, kind }, source }: ReceivedBeacon) {
+    fn handle_beacon(&mut self, received: &ReceivedBeacon) {
+        let Beacon { sender, kind } = received.beacon;
         if sender == self.handle.id || self.directory.snapshot.fleet.get_role(sender).is_none() {
             return;
         }
         match kind {
-            BeaconKind::Presence => self.handle_presence(sender, source),
-            BeaconKind::Probe(_) | BeaconKind::Echo(_) => self.handle_discovery_beacon(sender, kind, source),
+            BeaconKind::Presence => self.handle_presence(received),
+            BeaconKind::Probe(_) | BeaconKind::Echo(_) => self.handle_discovery_beacon(received),
         }
     }
 
@@ -154,6 +155,7 @@ impl LinkManager {
         if !self.admit_handshake(peer) {
             return incoming.refuse();
         }
+        self.attempts.entry(peer).and_modify(Attempt::record_incoming_dial);
         let profile = self.directory.build_profile(self.directory.find_hint(peer, path_kind), source);
         if profile.is_lossy()
             && self.attempts.entry(peer).or_default().allow_duplicate_answer(profile.get_dial_interval())
@@ -164,6 +166,8 @@ impl LinkManager {
     }
 
     fn open_link(&mut self, connection: Connection, path_kind: PathKind) -> Result<()> {
+        // A manifest that arrives after this is checked against the open link.
+        self.refresh_snapshot();
         let peer = authenticate_connection(&connection, &self.handle.keyring)
             .inspect_err(|error| connection.close(0u32.into(), error.to_string().as_bytes()))?;
         anyhow::ensure!(peer != self.handle.id, "the peer presented this node's own certificate");
@@ -171,7 +175,6 @@ impl LinkManager {
             connection.close(0u32.into(), b"both nodes dialed");
             return Ok(());
         }
-        self.refresh_snapshot();
         let hint = self.directory.find_hint(peer, path_kind);
         let contact = hint.get_contact().copied();
         let profile = self.directory.build_profile(hint, connection.remote_address());
@@ -195,7 +198,7 @@ impl LinkManager {
         if let Some(displaced) = self.neighbors.add_link(peer, address, takes_turns, Instant::now()) {
             self.links[&displaced].close("");
         }
-        self.attempts.entry(peer).or_default().was_dial_interrupted = false;
+        self.attempts.entry(peer).or_default().record_link();
         let (handle, opened_link) = (self.handle.clone(), link.clone());
         handle.reporter.submit_command(|driver| driver.open_link(opened_link));
         self.link_tasks.spawn_on(link.carry_traffic(handle), &self.workers);

@@ -31,6 +31,25 @@ const MAX_ANSWER_TIMEOUT_MS: u64 = 60_000;
 const REORDERING_MS: u64 = 150;
 const MAX_WINDOW_BYTES: f64 = (64 << 20) as f64;
 
+/// The least round trips that a short dial, a long dial and an answer assume. quinn repeats two full datagrams after 3, 9
+/// and 21 of them, which with the published round trip would jam a link that is much slower than published.
+const SHORT_DIAL_RTT_MS: u64 = 150;
+const LONG_DIAL_RTT_MS: u64 = 1000;
+const ACCEPTOR_RTT_MS: u64 = 300;
+/// A short dial waits at least this long for an answer, and a long one [`LONG_DIAL_FACTOR`] times as long.
+const SHORT_DIAL_TIMEOUT_MS: u64 = 3000;
+const LONG_DIAL_FACTOR: u32 = 3;
+/// From this published loss on, a failed dial was more likely lost than slow.
+const HIGH_LOSS: f32 = 0.1;
+
+#[derive(Clone, Copy)]
+pub struct DialTiming {
+    /// The round trip that quinn assumes until it has measured one.
+    pub initial_rtt: Duration,
+    /// How long the dial waits for an answer before a fresh one replaces it.
+    pub timeout: Duration,
+}
+
 /// How a test cluster scales the links. Both are 1 outside one.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct LinkScale {
@@ -144,9 +163,26 @@ impl LinkProfile {
         (5 * self.estimate_rtt()).min(self.scale_duration(MAX_ANSWER_TIMEOUT_MS, 6000))
     }
 
-    /// Returns how long a dial waits for an answer before a fresh one replaces it.
+    /// Returns how long a short dial waits for an answer.
     pub fn get_dial_timeout(&self) -> Duration {
-        self.get_dial_interval().max(self.get_answer_timeout())
+        self.scale_duration(SHORT_DIAL_TIMEOUT_MS, 0).max(self.get_dial_interval()).max(self.get_answer_timeout())
+    }
+
+    /// Returns the timing of the dial that follows `failed_count` failed ones to the same address. A short dial overcomes
+    /// loss, and a long one a link that is far slower than published.
+    pub fn get_dial_timing(&self, failed_count: u32) -> DialTiming {
+        let is_long = (failed_count + 1).is_multiple_of(if self.loss >= HIGH_LOSS { 4 } else { 2 });
+        let (rtt_ms, factor) = if is_long { (LONG_DIAL_RTT_MS, LONG_DIAL_FACTOR) } else { (SHORT_DIAL_RTT_MS, 1) };
+        DialTiming { initial_rtt: self.compute_handshake_rtt(rtt_ms), timeout: factor * self.get_dial_timeout() }
+    }
+
+    /// Returns the round trip that the answer to a dial assumes.
+    pub fn get_acceptor_rtt(&self) -> Duration {
+        self.compute_handshake_rtt(if self.loss >= HIGH_LOSS { SHORT_DIAL_RTT_MS } else { ACCEPTOR_RTT_MS })
+    }
+
+    fn compute_handshake_rtt(&self, min_rtt_ms: u64) -> Duration {
+        self.estimate_rtt().max(self.scale_duration(min_rtt_ms, 0))
     }
 
     /// Returns the silence after which the link counts as cut off.
@@ -180,7 +216,7 @@ impl LinkProfile {
     }
 
     /// Only the dialer sends keep-alives: the acceptor's ACKs prove the other direction.
-    pub fn build_transport_config(&self, is_dialer: bool) -> Arc<TransportConfig> {
+    pub fn build_transport_config(&self, is_dialer: bool, initial_rtt: Duration) -> Arc<TransportConfig> {
         let rtt = self.estimate_rtt();
         let probe_interval = self.scale_duration(20_000, 1000);
         let mut mtu_discovery = MtuDiscoveryConfig::default();
@@ -211,7 +247,7 @@ impl LinkProfile {
             .send_fairness(true)
             .packet_threshold(self.compute_packet_threshold())
             .time_threshold(self.compute_loss_threshold())
-            .initial_rtt(rtt)
+            .initial_rtt(initial_rtt)
             .initial_mtu(BASE_PACKET_BYTES - self.header_bytes)
             .mtu_discovery_config(Some(mtu_discovery))
             .ack_frequency_config(Some(ack_frequency))

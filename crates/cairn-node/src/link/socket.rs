@@ -94,11 +94,17 @@ impl BeaconSocket {
         !std::mem::replace(has_started, true)
     }
 
-    /// A beacon that cannot be sent counts as lost.
-    pub fn send_beacon(&self, beacon: Beacon, destination: SocketAddr) {
-        let contents = &beacon.encode();
-        let _ = self.inner.try_send(&Transmit { destination, ecn: None, contents, segment_size: None, src_ip: None });
+    /// Sends from `local_ip`, if that can be a source address. A beacon that cannot be sent counts as lost.
+    pub fn send_beacon(&self, beacon: Beacon, destination: SocketAddr, local_ip: Option<IpAddr>) {
+        let (contents, src_ip) = (&beacon.encode(), local_ip.filter(|ip| is_unicast(*ip)));
+        let _ = self.inner.try_send(&Transmit { destination, ecn: None, contents, segment_size: None, src_ip });
     }
+}
+
+fn is_unicast(ip: IpAddr) -> bool {
+    // Only the kernel knows a subnet's broadcast address. It refuses to connect a socket without `SO_BROADCAST` to one.
+    let can_connect = || UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).and_then(|socket| socket.connect((ip, 1))).is_ok();
+    !ip.is_multicast() && (ip.is_ipv6() || can_connect())
 }
 
 /// Returns whether `datagram` holds several QUIC packets, as the one with a side's certificate does.
@@ -119,7 +125,7 @@ impl AsyncUdpSocket for BeaconSocket {
         for (buffer, meta) in buffers.iter().zip(&metadata[..count]) {
             // Receive offload may have joined several datagrams.
             for beacon in buffer[..meta.len].chunks(meta.stride.max(1)).filter_map(Beacon::decode) {
-                let _ = self.beacons.try_send(ReceivedBeacon { beacon, source: meta.addr });
+                let _ = self.beacons.try_send(ReceivedBeacon { beacon, source: meta.addr, local_ip: meta.dst_ip });
             }
         }
         Poll::Ready(Ok(count))
@@ -172,5 +178,11 @@ mod tests {
         socket.duplicate_handshake(destination);
         let datagrams = [&[0x40, 0][..], initial, initial, last_flight, last_flight];
         assert_eq!(datagrams.map(needs_duplicate), [false, true, false, true, false]);
+    }
+
+    #[test]
+    fn reply_is_never_sent_from_a_broadcast_or_multicast_address() {
+        let ips = ["127.0.0.2", "::1", "127.255.255.255", "255.255.255.255", "224.0.0.1", "ff02::1"];
+        assert_eq!(ips.map(|ip| is_unicast(ip.parse().unwrap())), [true, true, false, false, false, false]);
     }
 }

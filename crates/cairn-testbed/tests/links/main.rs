@@ -3,6 +3,7 @@
 //! Contacts are long and the tests wait for outcomes, so a busy machine makes them slower but does not fail them.
 
 mod conditions;
+mod dialing;
 mod discovery;
 mod network;
 mod puts;

@@ -3,8 +3,11 @@
 //! Of each pair, one node is the dialer. During a contact it dials afresh until a link opens, because the
 //! retransmission timer of an old dial has backed off. The other node sends beacons then, so one right clock is enough.
 //! The dialer also sends slow beacons at all times, from [`super::search`], so no right clock is needed at all.
+//!
+//! Under different manifests, each node may take the other for the dialer. So a node that keeps hearing a peer, and gets
+//! no dial from it, dials too.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,11 +17,15 @@ use tokio::time::Instant;
 
 use super::LinkManager;
 use crate::link::Link;
-use crate::link::beacon::BeaconKind;
+use crate::link::beacon::{BeaconKind, ReceivedBeacon};
 use crate::link::endpoint::PathKind;
 
 /// The dialer sends beacons for this long before a contact, in case the link opens early.
 const CONTACT_LEAD_MS: i64 = 5000;
+/// A node dials a peer that should dial it once that has been heard for this long.
+const FALLBACK_DELAY_MS: i64 = 5000;
+/// A peer that was silent for longer than this, which exceeds the interval of sweeps, counts as heard for the first time.
+const MAX_SILENCE_MS: i64 = 150_000;
 /// Keeps the first packet of a dial from arriving just before the link opens.
 pub const START_MARGIN: Duration = Duration::from_millis(1);
 
@@ -30,13 +37,17 @@ pub struct Attempt {
     /// Set until the manager has taken the dial's result. A dial in between would replace the link that just opened.
     pub is_dialing: bool,
     dial_count: u32,
+    /// The dials since the last link, or since a beacon showed that the peer has come up.
+    unlinked_dial_count: u32,
+    /// When a peer that should dial was first and last heard, since its last dial.
+    heard_period: Option<(Instant, Instant)>,
     /// Where the peer was last heard. It serves one dial, so a false one cannot displace the manifest's addresses.
     heard_address: Option<SocketAddr>,
     next_duplicate_answer_at: Option<Instant>,
     /// When the answer to the running dial is overdue, and what ends the dial if it is still unanswered.
     dial_interrupt: Option<(Instant, oneshot::Sender<()>)>,
     /// A beacon interrupts one dial per link at most, so that a slow link, or forged beacons, cannot prevent all.
-    pub was_dial_interrupted: bool,
+    was_dial_interrupted: bool,
 }
 
 impl Attempt {
@@ -49,13 +60,23 @@ impl Attempt {
         is_allowed
     }
 
+    pub fn record_link(&mut self) {
+        (self.was_dial_interrupted, self.unlinked_dial_count, self.heard_period) = (false, 0, None);
+    }
+
+    pub fn record_incoming_dial(&mut self) {
+        self.heard_period = None;
+    }
+
     /// A peer that has just come up missed the running dial, whose retransmissions have backed off.
     fn interrupt_overdue_dial(&mut self) {
+        // A peer that is heard during the first dial was probably up already, behind a slow link.
+        self.was_dial_interrupted |= self.is_dialing && self.unlinked_dial_count == 1;
         if !self.was_dial_interrupted
             && let Some((_, interrupt)) = self.dial_interrupt.take_if(|(overdue_at, _)| *overdue_at <= Instant::now())
             && interrupt.send(()).is_ok()
         {
-            (self.was_dial_interrupted, self.next_dial_at) = (true, None);
+            (self.was_dial_interrupted, self.next_dial_at, self.unlinked_dial_count) = (true, None, 0);
         }
     }
 }
@@ -92,7 +113,7 @@ impl LinkManager {
             let next_at = match (is_dialer && wait_ms <= 0, first_attempt_ms <= 0) {
                 (true, _) => self.dial_peer(peer),
                 (false, true) => {
-                    self.send_limited_beacon(peer, BeaconKind::Presence, &self.directory.list_addresses(peer))
+                    self.send_limited_beacon(peer, BeaconKind::Presence, &self.directory.list_addresses(peer), None)
                 }
                 (false, false) => None,
             };
@@ -111,6 +132,7 @@ impl LinkManager {
         peer: NodeId,
         kind: BeaconKind,
         addresses: &[SocketAddr],
+        local_ip: Option<IpAddr>,
     ) -> Option<Instant> {
         if addresses.is_empty() {
             return None;
@@ -118,20 +140,34 @@ impl LinkManager {
         let interval = self.to_real_interval(1000);
         let attempt = self.attempts.entry(peer).or_default();
         if attempt.next_beacon_at <= Some(Instant::now()) {
-            addresses.iter().for_each(|address| self.endpoint.send_beacon(kind, *address));
+            addresses.iter().for_each(|address| self.endpoint.send_beacon(kind, *address, local_ip));
             attempt.next_beacon_at = Some(Instant::now() + interval);
         }
         attempt.next_beacon_at
     }
 
     /// `source` can be forged, so it is dialed only if the manifest lists it.
-    pub(super) fn handle_presence(&mut self, sender: NodeId, source: SocketAddr) {
-        if !self.directory.is_dialer(sender) {
-            self.send_limited_beacon(sender, BeaconKind::Presence, &[source]);
-        } else if !self.links.contains_key(&sender) {
-            let addresses = [self.directory.list_addresses(sender), self.directory.list_previous_addresses(sender)];
-            self.dial_responder(sender, addresses.concat().contains(&source).then_some(source));
+    pub(super) fn handle_presence(&mut self, &ReceivedBeacon { beacon, source, local_ip }: &ReceivedBeacon) {
+        let (sender, addresses) = (beacon.sender, self.directory.list_known_addresses(beacon.sender));
+        let (is_dialer, is_linked) = (self.directory.is_dialer(sender), self.links.contains_key(&sender));
+        let is_listed = addresses.contains(&source);
+        // If the manifest's address is wrong, the answer makes the sender dial.
+        if !is_dialer || !(is_linked || is_listed || addresses.is_empty()) {
+            self.send_limited_beacon(sender, BeaconKind::Presence, &[source], local_ip);
         }
+        if !is_linked && (is_dialer || self.poll_fallback_dial(sender)) {
+            self.dial_responder(sender, is_listed.then_some(source));
+        }
+    }
+
+    /// Notes a beacon of `peer`, which should dial this node and has no link. Returns whether this node should dial.
+    pub(super) fn poll_fallback_dial(&mut self, peer: NodeId) -> bool {
+        let [delay, max_silence] = [FALLBACK_DELAY_MS, MAX_SILENCE_MS].map(|node_ms| self.to_real_interval(node_ms));
+        let (heard_period, now) = (&mut self.attempts.entry(peer).or_default().heard_period, Instant::now());
+        let first_at = heard_period.filter(|(_, last_at)| now <= *last_at + max_silence).map_or(now, |period| period.0);
+        *heard_period = Some((first_at, now));
+        // A robot that has no turn for this one rightly does not dial.
+        now >= first_at + delay && !self.directory.is_encounter(peer)
     }
 
     /// Dials a peer that has just been heard, at `heard_address` or else at an address of the manifest.
@@ -154,7 +190,7 @@ impl LinkManager {
         if attempt.heard_address.is_none() {
             // A beacon, unlike a dial, delays no dial of the current address. A peer that answers it is dialed there.
             for address in self.directory.list_previous_addresses(peer) {
-                self.endpoint.send_beacon(BeaconKind::Presence, address);
+                self.endpoint.send_beacon(BeaconKind::Presence, address, None);
             }
         }
         let addresses = self.directory.list_addresses(peer);
@@ -163,7 +199,7 @@ impl LinkManager {
         if !self.admit_handshake(peer) {
             return None;
         }
-        let is_listed = addresses.contains(&address) || self.directory.list_previous_addresses(peer).contains(&address);
+        let is_listed = self.directory.list_known_addresses(peer).contains(&address);
         let is_only_path = addresses.is_empty() && !self.links.contains_key(&peer);
         let path_kind = if is_listed || is_only_path { PathKind::Primary } else { PathKind::Alternative };
         let profile = self.directory.build_profile(self.directory.find_hint(peer, path_kind), address);
@@ -173,10 +209,9 @@ impl LinkManager {
         let attempt = self.attempts.entry(peer).or_default();
         attempt.next_dial_at = Some(Instant::now() + profile.get_dial_interval());
         attempt.dial_count += 1;
-        // A link that is much slower than published answers only the long dials.
-        let timeout_factor = if attempt.dial_count.is_multiple_of(4) { 4 } else { 1 };
-        let interrupt =
-            self.endpoint.dial_peer(peer, address, path_kind, &profile, timeout_factor * profile.get_dial_timeout());
+        let timing = profile.get_dial_timing(attempt.unlinked_dial_count / addresses.len().max(1) as u32);
+        attempt.unlinked_dial_count += 1;
+        let interrupt = self.endpoint.dial_peer(peer, address, path_kind, &profile, timing);
         attempt.dial_interrupt = Some((Instant::now() + profile.get_answer_timeout(), interrupt));
         attempt.is_dialing = true;
         None

@@ -1,6 +1,5 @@
 //! The beacons that look for links outside the published contacts: sweeps over the manifest's addresses, and discovery.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use cairn_model::Timestamp;
@@ -10,7 +9,7 @@ use tokio::time::Instant;
 
 use super::LinkManager;
 use crate::handle::Snapshot;
-use crate::link::beacon::BeaconKind;
+use crate::link::beacon::{Beacon, BeaconKind, ReceivedBeacon};
 
 /// A sweep takes this long per peer, which holds it to 160 bytes a second: 15 s for 60 satellites and 12 stations.
 const SWEEP_MS_PER_PEER: i64 = 200;
@@ -43,8 +42,8 @@ impl LinkManager {
         sweep_at.min(probe_at)
     }
 
-    /// Sends a beacon to every satellite, station and planned peer that this node dials. Returns the time until the next
-    /// sweep.
+    /// Sends a beacon to every satellite, station and planned peer. That includes those that should dial this node, because
+    /// their manifest may say otherwise. Returns the time until the next sweep.
     fn sweep_peers(&mut self, now: Timestamp) -> Duration {
         let Snapshot { fleet, plan, .. } = &*self.directory.snapshot;
         let has_next_contact = plan.iter_contacts(self.handle.id, now, now + fleet.cycle_ms).next().is_some();
@@ -52,7 +51,7 @@ impl LinkManager {
         let max_interval_ms = if is_plan_trusted { MAX_SWEEP_INTERVAL_MS } else { MAX_OFF_SCHEDULE_SWEEP_INTERVAL_MS };
         let is_candidate =
             |peer: &NodeId| fleet.get_role(*peer) != Some(Role::Robot) || self.directory.is_planned(*peer);
-        let peers: Vec<_> = self.directory.iter_dialed_peers().filter(is_candidate).collect();
+        let peers: Vec<_> = self.directory.iter_addressed_peers().filter(is_candidate).collect();
         peers.iter().for_each(|peer| self.send_beacons_unless_linked(*peer));
         self.to_real_interval(
             (peers.len() as i64 * SWEEP_MS_PER_PEER).clamp(2 * DISCOVERY_INTERVAL_MS, max_interval_ms),
@@ -73,8 +72,11 @@ impl LinkManager {
 
         for destination in self.discovery.prepare_destinations(&self.directory.resolver) {
             if !self.links.values().any(|link| link.connection.remote_address() == destination) {
-                self.endpoint
-                    .send_beacon(BeaconKind::Probe(self.discovery.compute_challenge(destination)), destination);
+                self.endpoint.send_beacon(
+                    BeaconKind::Probe(self.discovery.compute_challenge(destination)),
+                    destination,
+                    None,
+                );
             }
         }
         self.to_real_interval(DISCOVERY_INTERVAL_MS)
@@ -82,15 +84,16 @@ impl LinkManager {
 
     fn send_beacons_unless_linked(&mut self, peer: NodeId) {
         if !self.links.contains_key(&peer) {
-            for address in self.directory.list_addresses(peer) {
-                self.endpoint.send_beacon(BeaconKind::Presence, address);
+            for address in self.directory.list_known_addresses(peer) {
+                self.endpoint.send_beacon(BeaconKind::Presence, address, None);
             }
         }
     }
 
     /// Handles a probe or an echo. The dialer of the pair probes `source` until that echoes its own cookie, and then dials
-    /// it. The other node only echoes.
-    pub(super) fn handle_discovery_beacon(&mut self, sender: NodeId, kind: BeaconKind, source: SocketAddr) {
+    /// it. The other node echoes, and does the same if no dial follows.
+    pub(super) fn handle_discovery_beacon(&mut self, received: &ReceivedBeacon) {
+        let ReceivedBeacon { beacon: Beacon { sender, kind }, source, local_ip } = *received;
         let (BeaconKind::Probe(challenge) | BeaconKind::Echo(challenge)) = kind else { return };
         let now = Instant::now();
         let lacks_turn = self.directory.is_encounter(sender) && !self.neighbors.has_turn_for(sender, now);
@@ -102,16 +105,20 @@ impl LinkManager {
             let is_limited = link.contact.is_some() || link.connection.rtt() > MIN_SLOW_RTT;
             is_limited && self.neighbors.is_path_worth_trying(sender, source, now)
         });
-        if !self.directory.is_dialer(sender) {
-            if matches!(kind, BeaconKind::Probe(_)) {
-                self.endpoint.send_beacon(BeaconKind::Echo(challenge), source);
-            }
-        } else if self.discovery.is_enabled() && is_worth_dialing {
+        let is_dialer = self.directory.is_dialer(sender);
+        if !is_dialer && matches!(kind, BeaconKind::Probe(_)) {
+            self.endpoint.send_beacon(BeaconKind::Echo(challenge), source, local_ip);
+        }
+        let is_robot = self.directory.snapshot.fleet.get_role(self.handle.id) == Some(Role::Robot);
+        if (self.discovery.is_enabled() || !is_robot)
+            && is_worth_dialing
+            && (is_dialer || (!self.links.contains_key(&sender) && self.poll_fallback_dial(sender)))
+        {
             let source_challenge = self.discovery.compute_challenge(source);
             if kind == BeaconKind::Echo(source_challenge) {
                 self.dial_responder(sender, Some(source));
             } else {
-                self.send_limited_beacon(sender, BeaconKind::Probe(source_challenge), &[source]);
+                self.send_limited_beacon(sender, BeaconKind::Probe(source_challenge), &[source], local_ip);
             }
         }
     }

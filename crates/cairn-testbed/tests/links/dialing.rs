@@ -1,0 +1,118 @@
+//! Two nodes with a working path link, whatever their manifests and plans say, and however slow the path is.
+
+use std::net::{Ipv4Addr, SocketAddr};
+
+use cairn_model::fleet::NodeId;
+use cairn_model::plan::Contact;
+use cairn_node::Daemon;
+use tokio::net::UdpSocket;
+
+use crate::network::{Network, START, build_contact, get_name, put_observation};
+use crate::transport::{DAY_S, get_traffic, start_pair, wait_for_payload};
+use crate::{NODES, ROBOT, SATELLITE, STATIONS, TIMEOUT};
+
+/// Returns a network in which the robot has a path to `peer` all day, which the plan has only if `is_planned`.
+fn create_network(peer: NodeId, is_planned: bool) -> Network {
+    let mut network = Network::create(&NODES[..4], &[build_contact(ROBOT, peer, 0..DAY_S)], 10.0);
+    if !is_planned {
+        network.operator.set_plan(&[build_contact(ROBOT, peer, -7200..-7000)]).unwrap();
+    }
+    network
+}
+
+/// Gives `node` a manifest in which `peer` has `address`.
+fn set_known_address(network: &Network, node: NodeId, peer: NodeId, address: Option<SocketAddr>) {
+    network.edit_config(node, |config| {
+        let peers = &mut config.emulation.as_mut().unwrap().peers;
+        peers.remove(&get_name(peer));
+        peers.extend(address.map(|address| (get_name(peer), address)));
+    });
+}
+
+async fn upload_observation(network: &mut Network, peer: NodeId) {
+    let [robot, receiver] = [ROBOT, peer].map(|node| network.start_node(node));
+    network.start_clock(&[]);
+    wait_for_payload(&receiver, put_observation(robot.handle(), 1, 1000).await.unwrap().id).await;
+}
+
+/// Starts `node` without emulation, so that it takes its peers' addresses from the manifest.
+fn start_unemulated(network: &Network, node: NodeId, ip: Ipv4Addr) -> Daemon {
+    network.edit_config(node, |config| (config.emulation, config.link.listen) = (None, (ip, 0).into()));
+    network.start_node(node)
+}
+
+#[tokio::test]
+async fn nodes_link_if_each_takes_the_other_for_the_dialer() {
+    for is_planned in [true, false] {
+        let mut network = create_network(SATELLITE, is_planned);
+        set_known_address(&network, ROBOT, SATELLITE, None);
+        upload_observation(&mut network, SATELLITE).await;
+    }
+}
+
+#[tokio::test]
+async fn nodes_link_if_the_dialer_has_only_a_wrong_address() {
+    let silent = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let mut network = create_network(SATELLITE, false);
+    set_known_address(&network, ROBOT, SATELLITE, silent.local_addr().ok());
+    upload_observation(&mut network, SATELLITE).await;
+}
+
+#[tokio::test]
+async fn previous_address_is_tried_outside_the_plan() {
+    let silent = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let mut network = create_network(SATELLITE, false);
+    let satellite = start_unemulated(&network, SATELLITE, Ipv4Addr::LOCALHOST);
+    for address in [satellite.link_address(), silent.local_addr().unwrap()] {
+        network.operator.set_address(&get_name(SATELLITE), address.into()).unwrap();
+    }
+    let robot = start_unemulated(&network, ROBOT, Ipv4Addr::LOCALHOST);
+    robot.handle().publish_operator_records(network.operator.list_records()).await.unwrap();
+    wait_for_payload(&satellite, put_observation(robot.handle(), 1, 1000).await.unwrap().id).await;
+}
+
+#[tokio::test]
+async fn beacons_are_answered_from_the_address_that_they_were_sent_to() {
+    let network = create_network(STATIONS[0], false);
+    let station = start_unemulated(&network, STATIONS[0], Ipv4Addr::UNSPECIFIED);
+    let address = SocketAddr::from(([127, 0, 0, 2], station.link_address().port()));
+    let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let probe = [&[0x0C, 2, 0, 0][..], &(START as u32).to_be_bytes(), &[0; 8]].concat();
+    for beacon in [&[0x0C, 1, 0, 0][..], &probe] {
+        socket.send_to(beacon, address).await.unwrap();
+        let reply = tokio::time::timeout(TIMEOUT, socket.recv_from(&mut [0; 1500])).await;
+        assert_eq!(reply.unwrap().unwrap(), (beacon.len(), address));
+    }
+}
+
+#[tokio::test]
+async fn robot_with_an_address_discovers_a_station_without_one() {
+    let mut network = create_network(STATIONS[0], false);
+    network.remove_address(STATIONS[0]);
+    // The robot's own address is out of the station's reach.
+    let silent = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    set_known_address(&network, STATIONS[0], ROBOT, silent.local_addr().ok());
+    let dock_address = network.emulator.get_public_address(STATIONS[0]);
+    network.edit_config(ROBOT, |config| config.link.discovery.addresses = vec![dock_address.into()]);
+    upload_observation(&mut network, STATIONS[0]).await;
+}
+
+/// The clock is not accelerated, because the floors of the timers would then hide the published round trip.
+#[tokio::test]
+async fn handshake_does_not_jam_a_link_at_a_hundredth_of_its_published_rate() {
+    let upload = async |is_half_duplex| {
+        let contact = Contact { is_half_duplex, ..build_contact(ROBOT, SATELLITE, 0..DAY_S) };
+        let mut network = Network::create(&NODES[..4], &[contact], 1.0);
+        for (sender, receiver) in [(ROBOT, SATELLITE), (SATELLITE, ROBOT)] {
+            network.emulator.override_link(sender, receiver, |link| link.rate_factor = 0.01);
+        }
+        let [robot, satellite] = start_pair(&network);
+        let id = put_observation(robot.handle(), 1, 1000).await.unwrap().id;
+        network.start_clock(&[]);
+        wait_for_payload(&satellite, id).await;
+        // The link carries 50 KB in 20 s.
+        let wire_bytes = get_traffic(&network, ROBOT).wire_bytes;
+        assert!(wire_bytes < 50_000, "wire_bytes {wire_bytes}, is_half_duplex {is_half_duplex}");
+    };
+    tokio::join!(upload(false), upload(true));
+}
