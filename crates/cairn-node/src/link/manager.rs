@@ -16,7 +16,7 @@ use cairn_model::Timestamp;
 use cairn_model::fleet::NodeId;
 use quinn::{Connection, Incoming};
 use tokio::runtime;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -39,6 +39,8 @@ use crate::handle::NodeHandle;
 const MAX_QUEUED_BEACON_COUNT: usize = 1024;
 /// Bounds the rate of beacons on an accelerated clock.
 const MIN_REAL_INTERVAL: Duration = Duration::from_millis(100);
+/// Below the second for which the manager sleeps at most, so that no review is skipped.
+const REVIEW_INTERVAL_MS: i64 = 900;
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub struct LinkSettings {
@@ -59,10 +61,14 @@ pub struct LinkManager {
     beacons: mpsc::Receiver<ReceivedBeacon>,
     links: HashMap<NodeId, Arc<Link>>,
     attempts: HashMap<NodeId, Attempt>,
+    /// By peer: [`Link::receptions`].
+    receptions: HashMap<NodeId, watch::Sender<()>>,
     neighbors: Neighbors,
     link_tasks: JoinSet<Arc<Link>>,
     started_at: Timestamp,
     search_timers: SearchTimers,
+    /// When the open links are next compared with the plan.
+    review_at: Instant,
     was_last_link_scheduled: bool,
 }
 
@@ -81,9 +87,11 @@ impl LinkManager {
             beacons,
             links: HashMap::new(),
             attempts: HashMap::new(),
+            receptions: HashMap::new(),
             neighbors: Neighbors::default(),
             link_tasks: JoinSet::new(),
             search_timers: SearchTimers::default(),
+            review_at: Instant::now(),
             was_last_link_scheduled: true,
         })
     }
@@ -190,7 +198,8 @@ impl LinkManager {
             opened_at: Instant::now(),
             contact,
             path_kind,
-            profile,
+            profile: profile.into(),
+            receptions: self.receptions.entry(peer).or_default().clone(),
             discarded: Default::default(),
         });
         self.links.insert(peer, link.clone());
@@ -205,6 +214,26 @@ impl LinkManager {
         Ok(())
     }
 
+    /// Gives each link the rates of the contact that is now nearest, and makes robots take turns once theirs is over.
+    fn review_links(&mut self) {
+        let now = Instant::now();
+        if now < self.review_at {
+            return;
+        }
+        self.review_at = now + self.to_real_interval(REVIEW_INTERVAL_MS);
+        for link in self.links.values() {
+            let hint = self.directory.find_hint(link.peer, link.path_kind);
+            if hint != PlanHint::Unplanned {
+                *link.profile.lock() = self.directory.build_profile(hint, link.connection.remote_address());
+            }
+            if let Some(displaced) =
+                self.neighbors.set_takes_turns(link.peer, self.directory.is_encounter(link.peer), now)
+            {
+                self.links[&displaced].close("");
+            }
+        }
+    }
+
     /// Measures the links for which [`Neighbors`] decides. Without discovery, those are only the ones that take turns.
     fn sample_traffic(&mut self) {
         for link in self.links.values() {
@@ -215,6 +244,7 @@ impl LinkManager {
             let totals = TrafficTotals {
                 byte_count: stats.udp_tx.bytes + stats.udp_rx.bytes,
                 stream_frame_count: stats.frame_tx.stream + stats.frame_rx.stream,
+                is_transferring: link.is_transferring(),
             };
             self.neighbors.record_traffic(link.peer, totals, Instant::now());
         }
@@ -225,7 +255,7 @@ impl LinkManager {
     fn is_crossed_by_preferred_link(&self, peer: NodeId, connection: &Connection) -> bool {
         self.links.get(&peer).is_some_and(|link| {
             let is_preferred = |connection: &Connection| connection.side().is_client() == (self.handle.id < peer);
-            let is_recent = link.opened_at.elapsed() < link.profile.get_idle_timeout();
+            let is_recent = link.opened_at.elapsed() < link.get_profile().get_idle_timeout();
             is_recent
                 && link.connection.close_reason().is_none()
                 && is_preferred(&link.connection)
@@ -245,7 +275,7 @@ impl LinkManager {
             if let Err(error) = authenticate_connection(&link.connection, &self.handle.keyring) {
                 link.close(&error.to_string());
             } else if hint != PlanHint::Unplanned
-                && self.directory.build_profile(hint, link.connection.remote_address()) != link.profile
+                && self.directory.build_profile(hint, link.connection.remote_address()) != link.get_profile()
             {
                 link.close("the plan changed the contact");
             }

@@ -29,6 +29,7 @@ use cairn_model::plan::Contact;
 use endpoint::PathKind;
 pub(crate) use manager::{LinkManager, LinkSettings};
 use outbox::Outbox;
+use parking_lot::Mutex;
 use profile::LinkProfile;
 use quinn::Connection;
 pub(crate) use socket::bind_sockets;
@@ -54,12 +55,24 @@ pub(crate) struct Link {
     /// The pair's contact that was nearest in time when the link opened.
     contact: Option<Contact>,
     path_kind: PathKind,
-    profile: LinkProfile,
+    /// Follows the contacts while the link is open. quinn keeps the timers of the first.
+    profile: Mutex<LinkProfile>,
+    /// Each incoming transfer subscribes until its result has been reported. Successive links to one peer share it.
+    receptions: watch::Sender<()>,
     /// The aliases whose incoming transfers are not stored.
     discarded: watch::Sender<AliasSet>,
 }
 
 impl Link {
+    fn get_profile(&self) -> LinkProfile {
+        *self.profile.lock()
+    }
+
+    /// Returns whether a payload is being transferred, in either direction.
+    fn is_transferring(&self) -> bool {
+        self.outbox.has_payload() || !self.receptions.is_closed()
+    }
+
     pub fn close(&self, reason: &str) {
         if self.connection.close_reason().is_none() {
             self.connection.close(0u32.into(), reason.as_bytes());
@@ -87,7 +100,8 @@ impl Link {
     /// Completes if the peer does not confirm a dialer's handshake in time. quinn repeats a lost last flight with the
     /// back-off of the dial's earlier packets, which after a late answer exceeds the idle timeout.
     async fn wait_for_stalled_handshake(&self) -> anyhow::Error {
-        let timeout = self.profile.get_dial_timeout().max(3 * self.connection.rtt()).max(MIN_CONFIRMATION_TIMEOUT);
+        let timeout =
+            self.get_profile().get_dial_timeout().max(3 * self.connection.rtt()).max(MIN_CONFIRMATION_TIMEOUT);
         tokio::time::sleep(timeout).await;
         let frames = self.connection.stats().frame_rx;
         if self.connection.side().is_server() || frames.handshake_done > 0 || frames.stream > 0 {
@@ -126,7 +140,7 @@ impl Link {
             received_bytes = stats.udp_rx.bytes,
             sent_packet_count = stats.path.sent_packets,
             lost_packet_count = stats.path.lost_packets,
-            mtu_bytes = stats.path.current_mtu + self.profile.header_bytes,
+            mtu_bytes = stats.path.current_mtu + self.get_profile().header_bytes,
             rtt_ms = stats.path.rtt.as_millis() as u64,
             "link closed"
         );

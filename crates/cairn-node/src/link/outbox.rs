@@ -159,6 +159,10 @@ impl Outbox {
         self.filled.notify_one();
     }
 
+    pub fn has_payload(&self) -> bool {
+        self.state.lock().payload.byte_count > 0
+    }
+
     pub fn set_air_time_share(&self, share: f64) {
         self.state.lock().air_time_share = Some(share);
     }

@@ -14,7 +14,7 @@ use cairn_model::item::CHUNK_BYTES;
 use cairn_model::message::{MAX_MESSAGE_BYTES, Message};
 use cairn_store::{ReceptionWriter, StoreError, StoredPayload};
 use tokio::io::AsyncReadExt;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 use super::outbox::{FRAGMENT_FLAG, LAST_FRAGMENT_FLAG};
 use super::profile::{LinkProfile, TIMER_RESOLUTION};
@@ -31,6 +31,8 @@ const BLOCK_DURATION_S: f64 = 0.02;
 const MAX_BLOCK_BYTES: usize = 512 << 10;
 /// What the smallest message counts against a link's limit of bytes that wait for the driver.
 const MIN_MESSAGE_COST_BYTES: usize = 16 << 10;
+/// How long a new link waits for the last transfer of the previous one to be stored.
+const PREVIOUS_RECEPTION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns when the connection has closed. A protocol error closes it.
 pub async fn receive_streams(link: &Arc<Link>, handle: &NodeHandle) {
@@ -40,7 +42,9 @@ pub async fn receive_streams(link: &Arc<Link>, handle: &NodeHandle) {
             link.close(&error.to_string());
         }
     };
-    let window = Arc::new(ReceiveWindow::new(link.connection.clone(), link.profile));
+    // An offer that overtook the verified prefix of an interrupted transfer would be granted those chunks again.
+    let _ = tokio::time::timeout(PREVIOUS_RECEPTION_TIMEOUT, link.receptions.closed()).await;
+    let window = Arc::new(ReceiveWindow::new(link.connection.clone(), link.get_profile()));
     let Ok(control) = link.connection.accept_uni().await else { return };
     let control = OrderedStream::new(control, window.clone());
     tokio::join!(async { close_link(receive_messages(link, handle, control).await) }, async {
@@ -96,7 +100,7 @@ async fn receive_payloads(link: &Link, handle: &NodeHandle, window: Arc<ReceiveW
         let first_byte = stream.read_u8().await?;
         handle.reporter.log_events(first_payload.take());
 
-        let mut reception = Reception::new(handle.clone(), link.peer, frame, first_byte);
+        let mut reception = Reception::new(handle.clone(), link, frame, first_byte);
         loop {
             let has_more = reception.read_block(&mut stream, link).await;
             if !matches!(has_more, Ok(true)) {
@@ -124,13 +128,25 @@ struct Reception {
     received_bytes: usize,
     first_byte_real_us: i64,
     last_byte_real_us: i64,
+    /// See [`Link::receptions`].
+    subscription: watch::Receiver<()>,
 }
 
 impl Reception {
-    fn new(handle: NodeHandle, peer: NodeId, frame: Frame, first_byte: u8) -> Self {
+    fn new(handle: NodeHandle, link: &Link, frame: Frame, first_byte: u8) -> Self {
         let (block, first_byte_real_us) = (vec![first_byte], get_real_time_us());
-        let last_byte_real_us = first_byte_real_us;
-        Self { handle, peer, frame, writer: None, block, received_bytes: 1, first_byte_real_us, last_byte_real_us }
+        let (peer, subscription, last_byte_real_us) = (link.peer, link.receptions.subscribe(), first_byte_real_us);
+        Self {
+            handle,
+            peer,
+            frame,
+            writer: None,
+            block,
+            received_bytes: 1,
+            first_byte_real_us,
+            last_byte_real_us,
+            subscription,
+        }
     }
 
     /// As [`Self::read_chunks`], but frees the transfer's space as soon as it is discarded, even on a stalled link.
@@ -142,10 +158,11 @@ impl Reception {
             tokio::task::spawn_blocking(|| drop(open_writer));
             std::future::pending().await
         };
+        let profile = link.get_profile();
         let has_more = tokio::select! {
             biased;
             never = drop_writer_if_discarded => never,
-            has_more = self.read_chunks(stream, &link.profile) => has_more,
+            has_more = self.read_chunks(stream, &profile) => has_more,
         };
         self.writer = writer;
         has_more
@@ -200,7 +217,9 @@ impl Reception {
     /// Writes the last block, and reports the result when it is durable.
     fn finish(mut self) {
         let (writer, alias) = (self.write_block(), self.frame.envelope.alias());
-        let Self { handle: NodeHandle { reporter, .. }, peer, first_byte_real_us, last_byte_real_us, .. } = self;
+        let Self {
+            handle: NodeHandle { reporter, .. }, peer, first_byte_real_us, last_byte_real_us, subscription, ..
+        } = self;
         let report_result = move |result: Result<StoredPayload, StoreError>| match result {
             Ok(stored) => {
                 reporter.log_events([NodeEvent::RangeStored {
@@ -222,6 +241,10 @@ impl Reception {
                 }
                 reporter.report_event(Event::StoreFailed { alias, sender: Some(peer) });
             }
+        };
+        let report_result = move |result| {
+            report_result(result);
+            drop(subscription);
         };
         match writer {
             Ok(writer) => writer.finish(report_result),

@@ -20,18 +20,24 @@ use crate::handle::NodeHandle;
 const MAX_READ_AHEAD_BYTES: usize = 2 << 20;
 
 pub async fn write_bursts(link: &Arc<Link>, handle: &NodeHandle) -> Result<Infallible> {
-    let Link { connection, outbox, profile, .. } = &**link;
+    let Link { connection, outbox, .. } = &**link;
+    let mut profile = link.get_profile();
     let may_fragment = accepts_fragments(connection);
     let (mut control, mut payload) = (connection.open_uni().await?, connection.open_uni().await?);
     control.set_priority(1)?;
-    let controller = RateController::restart_for(connection, *profile);
-    let mut pacer = Pacer::new(*profile, connection.side().is_client(), Instant::now(), connection.stats());
+    let controller = RateController::restart_for(connection, profile);
+    let mut pacer = Pacer::new(profile, connection.side().is_client(), Instant::now(), connection.stats());
     loop {
         outbox.wait_for_data().await;
+        if link.get_profile() != profile {
+            profile = link.get_profile();
+            RateController::restart_for(connection, profile);
+            pacer = Pacer::new(profile, false, Instant::now(), connection.stats());
+        }
         controller.set_air_time_share(outbox.get_air_time_share());
         let link_rate = controller.get_rate();
         pacer.set_link_rate(link_rate);
-        outbox.set_read_ahead_bytes(compute_read_ahead_bytes(profile, link_rate));
+        outbox.set_read_ahead_bytes(compute_read_ahead_bytes(&profile, link_rate));
         let now = Instant::now();
         let delay = pacer.compute_delay(now, connection.stats());
         // A delay that is too short to sleep stays in the pacer as debt.

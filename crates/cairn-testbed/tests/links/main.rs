@@ -5,6 +5,7 @@
 mod conditions;
 mod dialing;
 mod discovery;
+mod lasting_links;
 mod network;
 mod puts;
 mod transport;

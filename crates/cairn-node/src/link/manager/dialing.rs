@@ -85,6 +85,7 @@ impl LinkManager {
     /// Makes the attempts that are due, and returns when to run again.
     pub(super) fn follow_schedule(&mut self) -> Instant {
         self.refresh_snapshot();
+        self.review_links();
         self.sample_traffic();
         let (clock, node, plan) =
             (self.handle.reporter.clock.clone(), self.handle.id, self.directory.snapshot.plan.clone());

@@ -22,6 +22,8 @@ const MAX_TURN_DURATION: Duration = Duration::from_secs(300);
 const LONG_IDLE_DURATION: Duration = Duration::from_secs(30);
 /// A path is measured for this long before it is compared with another.
 const MIN_TRIAL_DURATION: Duration = Duration::from_secs(3);
+/// A path shows its rate only once it has been transferring for this long, which takes two samples.
+const MIN_BUSY_DURATION: Duration = Duration::from_millis(1500);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(900);
 
 /// A connection's totals in both directions.
@@ -29,6 +31,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(900);
 pub struct TrafficTotals {
     pub byte_count: u64,
     pub stream_frame_count: u64,
+    /// Whether a payload is under way now.
+    pub is_transferring: bool,
 }
 
 struct OpenLink {
@@ -39,8 +43,10 @@ struct OpenLink {
     active_at: Instant,
     sampled_at: Instant,
     totals: TrafficTotals,
-    /// In bytes per second.
-    peak_rate: f64,
+    /// The time that the latest consecutive samples with a payload under way cover.
+    busy_duration: Duration,
+    /// In bytes per second. `None` until the link has been busy.
+    peak_rate: Option<f64>,
     /// The peak rates of the links that this one has replaced without a gap, by their address.
     earlier_peak_rates: HashMap<SocketAddr, f64>,
 }
@@ -95,16 +101,9 @@ impl Neighbors {
         let mut earlier_peak_rates = HashMap::new();
         if let Some(replaced) = self.links.remove(&peer) {
             earlier_peak_rates = replaced.earlier_peak_rates;
-            earlier_peak_rates.insert(replaced.address, replaced.peak_rate);
+            earlier_peak_rates.extend(replaced.peak_rate.map(|rate| (replaced.address, rate)));
         }
-        let is_over_limit = takes_turns && self.iter_turns().count() >= MAX_ROBOT_LINK_COUNT;
-        let least_active =
-            self.iter_turns().min_by_key(|(_, link)| (!link.has_finished_turn(IDLE_DURATION, now), link.active_at));
-        let displaced = least_active.map(|(robot, _)| *robot).filter(|_| is_over_limit);
-        if let Some(robot) = displaced {
-            self.links.remove(&robot);
-            self.displaced.insert(robot);
-        }
+        let displaced = if takes_turns { self.displace_above(MAX_ROBOT_LINK_COUNT - 1, now) } else { None };
         let link = OpenLink {
             address,
             takes_turns,
@@ -112,11 +111,28 @@ impl Neighbors {
             active_at: now,
             sampled_at: now,
             totals: TrafficTotals::default(),
-            peak_rate: 0.0,
+            busy_duration: Duration::ZERO,
+            peak_rate: None,
             earlier_peak_rates,
         };
         self.links.insert(peer, link);
         displaced
+    }
+
+    /// Notes whether the open link to `peer` counts towards the limit. Returns the robot whose link must close for it.
+    pub fn set_takes_turns(&mut self, peer: NodeId, takes_turns: bool, now: Instant) -> Option<NodeId> {
+        self.links.get_mut(&peer).filter(|link| link.takes_turns != takes_turns)?.takes_turns = takes_turns;
+        self.displace_above(MAX_ROBOT_LINK_COUNT, now)
+    }
+
+    /// Removes and returns the least active link, if more than `max_count` take turns.
+    fn displace_above(&mut self, max_count: usize, now: Instant) -> Option<NodeId> {
+        let least_active =
+            self.iter_turns().min_by_key(|(_, link)| (!link.has_finished_turn(IDLE_DURATION, now), link.active_at));
+        let robot = least_active.map(|(robot, _)| *robot).filter(|_| self.iter_turns().count() > max_count)?;
+        self.links.remove(&robot);
+        self.displaced.insert(robot);
+        Some(robot)
     }
 
     pub fn remove_link(&mut self, peer: NodeId) {
@@ -129,17 +145,25 @@ impl Neighbors {
             return;
         };
         let rate = (totals.byte_count - link.totals.byte_count) as f64 / (now - link.sampled_at).as_secs_f64();
-        link.peak_rate = link.peak_rate.max(rate);
+        link.busy_duration =
+            if totals.is_transferring { link.busy_duration + (now - link.sampled_at) } else { Duration::ZERO };
+        if link.busy_duration >= MIN_BUSY_DURATION {
+            link.peak_rate = Some(rate.max(link.peak_rate.unwrap_or(0.0)));
+        }
         if totals.stream_frame_count > link.totals.stream_frame_count {
             link.active_at = now;
         }
         (link.totals, link.sampled_at) = (totals, now);
     }
 
-    /// Returns whether to replace the link with `peer`, which limits its traffic, by one to `address`.
+    /// Returns whether to replace the link with `peer`, which limits its traffic, by one to `address`. An idle link
+    /// stays, because neither path would show its rate.
     pub fn is_path_worth_trying(&self, peer: NodeId, address: SocketAddr, now: Instant) -> bool {
         self.links.get(&peer).is_some_and(|link| {
-            let may_be_faster = link.earlier_peak_rates.get(&address).is_none_or(|rate| *rate > 2.0 * link.peak_rate);
+            let peak_rate = link.peak_rate.filter(|_| link.busy_duration >= MIN_BUSY_DURATION);
+            let earlier_rate = link.earlier_peak_rates.get(&address);
+            let may_be_faster =
+                peak_rate.is_some_and(|peak_rate| earlier_rate.is_none_or(|rate| *rate > 2.0 * peak_rate));
             address != link.address && now >= link.opened_at + MIN_TRIAL_DURATION && may_be_faster
         })
     }
@@ -159,7 +183,7 @@ mod tests {
         let to_instant = |time_s| start + Duration::from_secs(time_s);
         let reservations = [0, 1, 2, 4].map(|index| neighbors.reserve_turn(NodeId(index), start));
         assert_eq!(reservations, [true, true, true, false]);
-        let busy = TrafficTotals { byte_count: 1000, stream_frame_count: 1 };
+        let busy = TrafficTotals { byte_count: 1000, stream_frame_count: 1, is_transferring: true };
         for (index, active_s) in (0..).zip([9, 9, 7]) {
             assert_eq!(neighbors.add_link(NodeId(index), build_address(index), true, start), None);
             neighbors.record_traffic(NodeId(index), busy, to_instant(active_s));
@@ -193,7 +217,7 @@ mod tests {
             let paths = [(); 4].map(|()| {
                 now += Duration::from_secs(4);
                 let (byte_count, other) = if current == radio { (100_000, cable) } else { (40_000_000, radio) };
-                totals.byte_count += byte_count;
+                totals = TrafficTotals { byte_count: totals.byte_count + byte_count, is_transferring: true, ..totals };
                 neighbors.record_traffic(peer, totals, now);
                 if neighbors.is_path_worth_trying(peer, other, now) {
                     (current, totals) = (other, TrafficTotals::default());
@@ -203,5 +227,27 @@ mod tests {
             });
             assert_eq!(paths, expected);
         }
+    }
+
+    #[test]
+    fn idle_link_neither_leaves_its_path_nor_measures_it() {
+        let (radio, cable, peer) = (build_address(1), build_address(2), NodeId(0));
+        let (mut neighbors, start) = (Neighbors::default(), Instant::now());
+        let to_instant = |time_s| start + Duration::from_secs(time_s);
+        neighbors.add_link(peer, cable, false, start);
+        for time_s in 1..20 {
+            let totals = TrafficTotals {
+                byte_count: 100 * time_s,
+                stream_frame_count: time_s,
+                is_transferring: time_s % 2 == 0,
+            };
+            neighbors.record_traffic(peer, totals, to_instant(time_s));
+            assert!(!neighbors.is_path_worth_trying(peer, radio, to_instant(time_s)), "time_s {time_s}");
+        }
+        // The peer has dialed over the radio.
+        neighbors.add_link(peer, radio, false, to_instant(20));
+        let busy = TrafficTotals { byte_count: 500_000, stream_frame_count: 400, is_transferring: true };
+        neighbors.record_traffic(peer, busy, to_instant(24));
+        assert!(neighbors.is_path_worth_trying(peer, cable, to_instant(24)));
     }
 }
