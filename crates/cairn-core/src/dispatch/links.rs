@@ -189,6 +189,10 @@ fn apply_message(
                 role.handle_record_change(services, change);
             }
             if is_peer_demand {
+                if services.links[peer].scheduler().has_plan() {
+                    // The robot may have evicted or lost what it had, or need what it has declined.
+                    services.links[peer].scheduler_mut().retain_recent_holdings();
+                }
                 plan_link(services, role, peer);
                 role.handle_link_event(services, peer, LinkEvent::DemandReceived);
             }
@@ -379,6 +383,9 @@ pub fn poll_transfers(
     link.scheduler_mut().poll_transfers(context.now, credit_bytes, unsent_bytes, is_needed, transfers);
     for transfer in &transfers[first_index..] {
         services.links[peer].await_acknowledgement(transfer.item.alias);
+        if services.links[peer].peer_role() == Role::Robot {
+            services.links[peer].scheduler_mut().record_robot_transfer(transfer.item.alias);
+        }
         services.counters.payload_bytes_sent += transfer.range.len() as u64;
         role.handle_link_event(services, peer, LinkEvent::TransferPolled(transfer));
         record_peer_copy(services, role, peer, transfer);

@@ -2,7 +2,7 @@
 
 use cairn_model::Timestamp;
 use cairn_model::fleet::NodeId;
-use cairn_model::plan::{Contact, UNPLANNED_RATE_BPS};
+use cairn_model::plan::{Contact, SCHEDULE_TOLERANCE_MS, UNPLANNED_RATE_BPS};
 
 use super::queue::LinkLimits;
 use crate::config::NodeConfig;
@@ -19,6 +19,8 @@ const MEASUREMENT_MS: i64 = 20_000;
 const SLOW_RATE_SHARE: f64 = 0.75;
 /// A link that has stalled is still expected to carry this share, so that it keeps offering.
 const MIN_RATE_SHARE: f64 = 0.01;
+/// One byte a second, which keeps the duration of a stalled link's backlog finite.
+const MIN_BACKLOG_RATE: f64 = 0.001;
 /// A link without a published rate may be a dock, so its throughput is measured this often.
 const THROUGHPUT_MEASUREMENT_MS: i64 = 2000;
 /// A higher throughput replaces the expected rate from this factor on, which bounds the number of new plans.
@@ -74,19 +76,23 @@ impl ThroughputMeter {
 pub struct LinkBudget {
     /// `None` when the link is open outside the plan.
     end_at: Option<Timestamp>,
+    /// When a contact begins to describe the link, other than by following `end_at`.
+    next_contact_at: Option<Timestamp>,
     is_half_duplex: bool,
     air_time_share: f64,
     /// In payload bytes per millisecond. With a `throughput_meter` it is an assumption, which rises with the throughput.
     published_rate: f64,
     /// Present if the plan has no contact for this link, so that the driver sends as fast as the link allows.
     throughput_meter: Option<ThroughputMeter>,
-    /// Set while the link is clearly slower than published.
+    /// Set while the link is clearly slower than published. It may be far below [`MIN_RATE_SHARE`].
     measured_rate: Option<f64>,
     duration_ms: i64,
     is_terrestrial: bool,
     window_ms: f64,
     /// The start of the current period without an empty queue, and the bytes that the driver has had to send in it.
     busy_period: Option<(Timestamp, u64)>,
+    /// Whether the driver had payloads after its last poll.
+    is_sending: bool,
     /// When the driver will have sent all that it has polled.
     drained_at: Timestamp,
 }
@@ -100,8 +106,19 @@ impl LinkBudget {
         let unplanned_rate = UNPLANNED_RATE_BPS as f64 / 8000.0 * config.payload_scale;
         // A link that opens late in its contact suggests a wrong clock, by which little would seem to fit.
         let is_on_time = |contact: &&Contact| now - contact.start_at < (contact.end_at - contact.start_at) / 4;
+        let end_at = contact.filter(is_on_time).map(|contact| contact.end_at);
+        let find_next_start = || {
+            let mut contacts = config.plan.iter_contacts(config.id, now, Timestamp::MAX);
+            contacts.find(|next| next.start_at > now && next.get_peer(config.id) == peer).map(|next| next.start_at)
+        };
+        let next_contact_at = match contact {
+            Some(contact) if !contact.is_near(now) => find_next_start().map(|time| time - SCHEDULE_TOLERANCE_MS),
+            Some(_) if end_at.is_none() => find_next_start(),
+            _ => None,
+        };
         Self {
-            end_at: contact.filter(is_on_time).map(|contact| contact.end_at),
+            end_at,
+            next_contact_at,
             is_half_duplex,
             air_time_share: if is_half_duplex { 0.5 } else { 1.0 },
             published_rate: contact.map_or(unplanned_rate, |contact| get_payload_rate(contact, config.id)),
@@ -113,6 +130,7 @@ impl LinkBudget {
             window_ms: (MIN_REAL_WINDOW_MS * config.speed).max(OFFER_WINDOW_MS)
                 + 2.0 * contact.map_or(0.0, estimate_reply_delay_ms),
             busy_period: None,
+            is_sending: false,
             drained_at: now,
         }
     }
@@ -139,15 +157,25 @@ impl LinkBudget {
         (BYTES_PER_ACK / (PACKET_BYTES + ACK_DELAY_MS * self.published_rate)).max(MIN_AIR_TIME_SHARE)
     }
 
-    /// Returns whether the contact is over, and the link has either outlived it or entered the next one.
+    /// Returns whether the link has outlived its contact, or entered the next one.
     pub fn is_outdated(&self, config: &NodeConfig, peer: NodeId, now: Timestamp) -> bool {
         let is_planned = || config.plan.has_contact(config.id, peer, now);
         self.end_at.is_some_and(|end_at| now >= end_at && (now - end_at > OVERRUN_MS || is_planned()))
+            || self.next_contact_at.is_some_and(|time| now >= time)
     }
 
     /// Returns the expected payload bytes per millisecond.
     pub fn get_rate(&self) -> f64 {
-        self.measured_rate.unwrap_or(self.published_rate * self.air_time_share)
+        self.get_floored_rate().unwrap_or(self.published_rate * self.air_time_share)
+    }
+
+    fn get_floored_rate(&self) -> Option<f64> {
+        self.measured_rate.map(|rate| rate.max(MIN_RATE_SHARE * self.published_rate * self.air_time_share))
+    }
+
+    /// Returns the rate by which to judge a backlog. While the driver has payloads, that is without the floor.
+    pub fn get_backlog_rate(&self) -> f64 {
+        self.measured_rate.filter(|_| self.is_sending).map_or(self.get_rate(), |rate| rate.max(MIN_BACKLOG_RATE))
     }
 
     /// Returns the payload bytes per millisecond that all the air time would carry.
@@ -181,7 +209,7 @@ impl LinkBudget {
             // The measured rate dips while offers are declined, and short ranges would keep it low.
             MAX_TERRESTRIAL_TRANSFER_MS * self.published_rate
         } else {
-            self.duration_ms as f64 * self.measured_rate.unwrap_or(self.published_rate) * MAX_TRANSFER_SHARE
+            self.duration_ms as f64 * self.get_floored_rate().unwrap_or(self.published_rate) * MAX_TRANSFER_SHARE
         };
         LinkLimits {
             window_bytes: (self.window_ms * self.get_rate()).max(3.0) as u64,
@@ -210,11 +238,11 @@ impl LinkBudget {
         if now - started_at >= MEASUREMENT_MS {
             let rate = total_bytes.saturating_sub(unsent_bytes) as f64 / (now - started_at) as f64;
             let expected_rate = self.published_rate * self.air_time_share;
-            self.measured_rate =
-                (rate < SLOW_RATE_SHARE * expected_rate).then_some(rate.max(MIN_RATE_SHARE * expected_rate));
+            self.measured_rate = (rate < SLOW_RATE_SHARE * expected_rate).then_some(rate);
             (started_at, total_bytes) = (now, unsent_bytes);
         }
         self.drained_at = now.saturating_add(((unsent_bytes + polled_bytes) as f64 / self.get_rate()) as i64);
+        self.is_sending = unsent_bytes + polled_bytes > 0;
         self.busy_period = is_backlogged.then_some((started_at, total_bytes + polled_bytes));
     }
 }

@@ -13,3 +13,6 @@ pub mod queue;
 pub mod receiver;
 pub mod scheduler;
 pub mod table;
+
+#[cfg(test)]
+mod tests;

@@ -78,6 +78,10 @@ impl Receiver {
         self.offered_score >= price || (self.is_offer_immediate && price.is_finite())
     }
 
+    pub fn is_offer_immediate(&self) -> bool {
+        self.is_offer_immediate
+    }
+
     pub fn record_grant(&mut self) {
         self.first_conflict_at = None;
     }

@@ -4,6 +4,8 @@
 //! batch of events, so the batch causes one offer, not one for each event. The driver divides the link's bytes between
 //! messages and payloads by [`crate::lanes`].
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
@@ -43,6 +45,10 @@ const HEADER_MESSAGE_MS: f64 = 250.0;
 const MAX_HEADER_MESSAGE_BYTES: usize = 256 << 10;
 /// A round of receipts takes one message per robot, and most flushes only a few.
 const RETAINED_MESSAGE_CAPACITY: usize = 32;
+/// A transfer has been stored this long after it should have left, so a demand that arrives later reflects it.
+const ARRIVAL_MARGIN_MS: i64 = 10_000;
+/// A plan with this share of the link's volume has probably left out further candidates.
+const FULL_PLAN_SHARE: f64 = 0.9;
 
 pub struct LinkScheduler {
     peer: NodeId,
@@ -50,6 +56,10 @@ pub struct LinkScheduler {
     queue: SendQueue,
     /// What the peer has stated that it holds, has sent, or has been sent. Empty between stations.
     holdings: AliasSet,
+    /// The latest transfers to a robot, oldest first, each with the time by which it will have been stored.
+    recent_transfers: VecDeque<(Timestamp, Alias)>,
+    /// What the deliveries of the present plan lack of [`FULL_PLAN_SHARE`].
+    unplanned_bytes: u64,
     /// `Some` on a slow terrestrial link: what the other station has reported of its archive. None of it is offered.
     archived: Option<AliasSet>,
     /// The free space that a satellite has stated, less what it has been sent since.
@@ -79,6 +89,8 @@ impl LinkScheduler {
             budget: LinkBudget::new(&context.config, peer, context.now),
             queue: SendQueue::default(),
             holdings: AliasSet::new(),
+            recent_transfers: VecDeque::new(),
+            unplanned_bytes: u64::MAX,
             archived: None,
             free_bytes: 0,
             messages: Vec::new(),
@@ -124,6 +136,11 @@ impl LinkScheduler {
         self.archived.as_mut()
     }
 
+    /// Returns whether transfers wait, and the peer's latest replies have refused them for lack of space.
+    pub fn is_peer_full(&self) -> bool {
+        self.refused_offer_count > 0 && !self.queue.is_empty()
+    }
+
     pub fn has_sent_payload(&self) -> bool {
         self.has_sent_payload
     }
@@ -152,6 +169,9 @@ impl LinkScheduler {
         eligible_at: Option<Timestamp>,
     ) {
         for TransferCandidate { item, range, priority } in candidates {
+            if priority.class == TransferClass::Delivery {
+                self.unplanned_bytes = self.unplanned_bytes.saturating_sub(get_link_bytes(range.end - range.start));
+            }
             self.queue.push(Transfer { item, range, priority, ranked_at: now, eligible_at });
         }
     }
@@ -198,6 +218,7 @@ impl LinkScheduler {
     pub fn start_plan(&mut self, now: Timestamp) -> Option<Timestamp> {
         // The remaining ranges of a split item stay, because the new plan counts the item as sent.
         self.withdraw(now, |transfer| transfer.priority.class == TransferClass::Delivery && transfer.is_whole());
+        self.unplanned_bytes = 1 + (FULL_PLAN_SHARE * self.budget.get_planning_bytes(now) as f64) as u64;
         self.plan_timer.start_plan(now)
     }
 
@@ -219,6 +240,16 @@ impl LinkScheduler {
     pub fn clear_holdings(&mut self) {
         self.holdings = AliasSet::new();
         self.has_sent_payload = false;
+    }
+
+    /// Notes that the driver has just polled `alias` for a robot.
+    pub fn record_robot_transfer(&mut self, alias: Alias) {
+        self.recent_transfers.push_back((self.budget.drained_at().saturating_add(ARRIVAL_MARGIN_MS), alias));
+    }
+
+    /// Forgets the holdings of a robot whose new demand states them, apart from the transfers that it cannot reflect.
+    pub fn retain_recent_holdings(&mut self) {
+        self.holdings = self.holdings.intersection(&self.recent_transfers.iter().map(|(_, alias)| *alias).collect());
     }
 
     /// Withdraws a payload that this node has lost. A transfer counts as sent before its read fails, so the peer may not
@@ -310,6 +341,10 @@ impl LinkScheduler {
         let has_stepped = self.budget.end_at().is_some() && gap_ms as f64 >= CLOCK_STEP_MS * context.config.speed;
         if has_stepped || self.budget.is_outdated(&context.config, self.peer, context.now) {
             self.reset_budget(context);
+        }
+        while self.recent_transfers.pop_front_if(|(stored_at, _)| *stored_at < context.now).is_some() {}
+        if self.unplanned_bytes == 0 && self.is_idle() && self.queue.is_empty() {
+            self.invalidate_plan(context.now);
         }
         let is_backlogged = self.is_slow() && self.queue.get_waiting_bytes() > 0;
         if self.retry_timer.poll(context.now, if is_backlogged { SLOW_OFFER_RETRY_MS } else { OFFER_RETRY_MS }) {

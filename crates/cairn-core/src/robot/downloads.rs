@@ -100,7 +100,9 @@ impl DownloadMeter {
     pub fn compute_grantable_bytes(&self, context: &Context, link: &Link, budget: &DownloadBudget) -> Option<u64> {
         let limit_bytes = budget.get_limit()?;
         let metered = self.0.get(&link.peer())?;
-        if metered.granted_bytes > limit_bytes / PASS_DIVISOR && !budget.has_surplus(context.now) {
+        // An offer that starts with a named payload is immediate, and such a payload has no price.
+        let has_price = !link.receiver().is_offer_immediate() && !budget.has_surplus(context.now);
+        if metered.granted_bytes > limit_bytes / PASS_DIVISOR && has_price {
             return Some(0);
         }
         Some((budget.compute_available_bytes(link.opened_at(), context.now) as f64 / metered.wire_factor) as u64)

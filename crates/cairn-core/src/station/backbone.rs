@@ -207,7 +207,7 @@ impl Backbone {
     }
 
     /// Forgets the closed link to `peer`, which is a satellite or a station.
-    pub fn remove_pass(&mut self, peer: NodeId) {
+    pub fn remove_link(&mut self, peer: NodeId) {
         self.links.remove(&peer);
         self.passes.remove(&peer);
     }

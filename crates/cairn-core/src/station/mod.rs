@@ -248,7 +248,7 @@ impl Station {
             let report = self.placement.report_holdings(link.peer(), link.holdings().clone(), services.context.now);
             publish_report(services, report);
         }
-        self.backbone.remove_pass(link.peer());
+        self.backbone.remove_link(link.peer());
         self.relay.remove_link(link.peer());
         self.loader.remove_link(link.peer());
         self.expedited_receipts.remove_link(link.peer());

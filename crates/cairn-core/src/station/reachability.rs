@@ -12,14 +12,14 @@ use crate::services::Services;
 /// A station is presumed alive for this long after its health record has arrived.
 const LIVENESS_CYCLES: i64 = 8;
 
-/// Returns the *remote* stations: those that are more than two open terrestrial links away. Slow links do not count.
+/// Returns the *remote* stations: those that are more than two open terrestrial links away. Slow links do not count,
+/// and neither do those of a full station, which forwards nothing that it refuses.
 pub fn list_remote_stations(services: &Services, backbone: &Backbone) -> Vec<NodeId> {
     let is_near = |station: &NodeId| {
-        services
-            .links
-            .iter()
-            .filter(|link| !backbone.is_slow(link.peer()))
-            .any(|link| link.peer() == *station || link.peer_state().neighbors.contains(station))
+        services.links.iter().filter(|link| !backbone.is_slow(link.peer())).any(|link| {
+            link.peer() == *station
+                || (link.peer_state().neighbors.contains(station) && !link.scheduler().is_peer_full())
+        })
     };
     let stations = services.context.fleet().iter_role(Role::Station);
     stations.filter(|station| *station != services.context.id() && !is_near(station)).collect()

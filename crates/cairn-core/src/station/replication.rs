@@ -145,7 +145,7 @@ pub fn promote_waiting(context: &Context, link: &mut Link) {
 pub fn list_link_loads(links: &LinkTable, loader: &Loader, now: Timestamp) -> Vec<LinkLoad> {
     let to_load = |link: &Link| LinkLoad {
         peer: link.peer(),
-        rate: link.budget().get_rate(),
+        rate: link.budget().get_backlog_rate(),
         waiting_bytes: link.queue().get_waiting_bytes(),
         archive_bytes: link.queue().get_waiting_class_bytes(TransferClass::Archive),
         backlog_ms: link.scheduler().compute_backlog_ms(now),

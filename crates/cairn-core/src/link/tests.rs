@@ -1,0 +1,234 @@
+//! An open link does not idle beside a payload that its peer needs, or keep the terms of an earlier contact.
+
+use std::sync::Arc;
+
+use cairn_model::Timestamp;
+use cairn_model::alias::AliasSet;
+use cairn_model::fleet::{Fleet, Member, NodeId, Role};
+use cairn_model::grid::Position;
+use cairn_model::item::{CHUNK_BYTES, Item};
+use cairn_model::message::{Message, Neighbors, Offer, OfferEntry, OfferStatus, Reply};
+use cairn_model::observation::Metadata;
+use cairn_model::plan::{Contact, ContactPlan};
+use cairn_model::record::{Record, RecordKind};
+use cairn_model::record_body::{Demand, EncodedTarget, Forecast, RelayRequest, encode_region};
+use cairn_model::storage::StorageClass;
+use cairn_model::transfer::TransferClass;
+use prost::Message as _;
+
+use crate::driver::{BudgetChange, Event};
+use crate::link::budget::LinkBudget;
+use crate::link::scheduler::GRANT_EXCLUSION_MS;
+use crate::tests::harness::*;
+
+fn create_contact(node_a: NodeId, node_b: NodeId, period_ms: [Timestamp; 2], rate_bps: u64) -> Contact {
+    Contact {
+        start_at: START + period_ms[0],
+        end_at: START + period_ms[1],
+        node_a,
+        node_b,
+        rate_ab_bps: rate_bps,
+        rate_ba_bps: rate_bps,
+        is_half_duplex: false,
+        delay_ms: 8.0,
+        loss: 0.0,
+    }
+}
+
+/// Stores `count` items that are far apart, and returns a demand for the ground of all.
+fn store_demanded_items(satellite: &mut Harness, count: u32) -> Demand {
+    let create_distant_item = |sequence| -> Arc<Item> {
+        let position = Position::from_degrees(68.0 + f64::from(sequence) / 100.0, -150.0).unwrap();
+        let metadata = Metadata { position, ..create_metadata(sequence) };
+        Sample::with_metadata(sequence, SIZE_BYTES, metadata).envelope.to_item(&create_fleet()).into()
+    };
+    let items = Vec::from_iter((0..count).map(create_distant_item));
+    let tiles = encode_region(&items.iter().flat_map(|item| item.cells.iter()).collect());
+    for item in items {
+        let (range, class) = (0..SIZE_BYTES, StorageClass::Cache);
+        satellite.pass_event(Event::Stored { item, range, is_complete: true, class, sender: None });
+    }
+    let targets = vec![EncodedTarget { probability: 1.0, tiles, ..Default::default() }];
+    Demand {
+        issued_at: START,
+        forecast: Forecast { targets, ..Default::default() }.encode_to_vec().into(),
+        ..Default::default()
+    }
+}
+
+fn pass_demand(satellite: &mut Harness, demand: &Demand) {
+    satellite
+        .pass_record(SECOND_ROBOT, &sign_record(RecordKind::DEMAND, 0, SECOND_ROBOT, satellite.now as u64, demand));
+}
+
+/// Grants and takes all that `sender` offers to `peer` in `duration_s`. Returns the sequence numbers.
+fn receive_transfers(sender: &mut Harness, peer: NodeId, duration_s: u32) -> Vec<u32> {
+    let mut transfers = Vec::new();
+    for _ in 0..duration_s {
+        for message in std::mem::take(&mut sender.sent) {
+            if let Message::Offer(offer) = message {
+                let statuses = vec![OfferStatus::Granted.into(); offer.entries.len()];
+                sender.pass_message(peer, Message::Reply(Reply { statuses, ..Reply::default() }));
+            }
+        }
+        sender.node.poll_transfers(sender.now, peer, u64::MAX, 0, &mut transfers);
+        // The driver polls until it gets nothing.
+        sender.node.poll_transfers(sender.now, peer, u64::MAX, 0, &mut transfers);
+        sender.advance_clock(1000);
+    }
+    let first_ranges = transfers.iter().filter(|transfer| transfer.range.start == 0);
+    first_ranges.map(|transfer| transfer.item.alias.sequence).collect()
+}
+
+#[test]
+fn new_demand_gets_an_evicted_payload_again_but_not_one_in_flight() {
+    let mut satellite = Harness::new(SATELLITE);
+    let demand = store_demanded_items(&mut satellite, 1);
+    satellite.open_link(SECOND_ROBOT);
+    let received = [2, 60, 2].map(|duration_s| {
+        pass_demand(&mut satellite, &demand);
+        receive_transfers(&mut satellite, SECOND_ROBOT, duration_s)
+    });
+    assert_eq!(received, [vec![0], vec![], vec![0]]);
+}
+
+#[test]
+fn link_that_has_sent_a_whole_plan_gets_another() {
+    let mut satellite = Harness::new(SATELLITE);
+    // The plan has expired, and its last pass carried about five items.
+    let contact = create_contact(SECOND_ROBOT, SATELLITE, [-CYCLE_MS, 60_000 - CYCLE_MS], 100_000);
+    satellite.pass_event(Event::PlanChanged {
+        plan: Arc::new(ContactPlan::new(vec![Contact { is_half_duplex: true, ..contact }])),
+    });
+    let demand = store_demanded_items(&mut satellite, 20);
+    satellite.open_link(SECOND_ROBOT);
+    pass_demand(&mut satellite, &demand);
+    assert_eq!(receive_transfers(&mut satellite, SECOND_ROBOT, 200).len(), 20);
+}
+
+#[test]
+fn budget_is_outdated_once_another_contact_describes_the_link() {
+    let mut config = Harness::new(ROBOT).config;
+    let contacts = [([1_000_000, 2_000_000], 64_000), ([2_000_000, 9_000_000], 8_000_000)];
+    let contacts = contacts.map(|(period_ms, rate_bps)| create_contact(ROBOT, STATION, period_ms, rate_bps));
+    config.plan = Arc::new(ContactPlan::new(contacts.into()));
+    // Over ten minutes before the first contact, and late in it.
+    for (opened_ms, expected_ms) in [(0, 400_000), (1_999_000, 2_000_000)] {
+        let budget = LinkBudget::new(&config, STATION, START + opened_ms);
+        let is_outdated = |time_ms| budget.is_outdated(&config, STATION, START + time_ms);
+        assert_eq!([expected_ms - 1, expected_ms].map(is_outdated), [false, true], "opened_ms {opened_ms}");
+        let next = LinkBudget::new(&config, STATION, START + expected_ms);
+        assert!(!next.is_outdated(&config, STATION, START + expected_ms + 1));
+    }
+}
+
+/// Returns the status with which `robot` answers an offer of the delivery `sequence`.
+fn offer_delivery(robot: &mut Harness, sequence: u32, is_immediate: bool) -> OfferStatus {
+    let entry = OfferEntry::new(create_alias(sequence), SIZE_BYTES, &(0..SIZE_BYTES), TransferClass::Delivery);
+    robot.sent.clear();
+    robot.pass_message(SATELLITE, Message::Offer(Offer { entries: vec![entry], is_immediate, ..Offer::default() }));
+    let get_status = |sent: &Message| if let Message::Reply(reply) = sent { reply.statuses().next() } else { None };
+    robot.sent.iter().find_map(get_status).unwrap()
+}
+
+#[test]
+fn named_payload_is_granted_after_a_pass_has_used_its_share_of_the_budget() {
+    let mut robot = Harness::new(SECOND_ROBOT);
+    robot.pass_event(Event::DownloadBudgetChanged {
+        request: 1,
+        change: BudgetChange::Limit { bytes_per_day: 10_000_000 },
+    });
+    robot.open_link(SATELLITE);
+    let granted_count =
+        (0..40).take_while(|sequence| offer_delivery(&mut robot, *sequence, false) == OfferStatus::Granted).count();
+    assert!((10..25).contains(&granted_count), "granted_count {granted_count}");
+    assert_eq!(offer_delivery(&mut robot, 99, true), OfferStatus::Granted);
+}
+
+/// Returns the stations for which `station` has asked for relaying.
+fn list_relay_targets(station: &Harness) -> Vec<u32> {
+    let parse_record =
+        |sent: &Message| if let Message::Record(bytes) = sent { Record::parse(bytes.clone()).ok() } else { None };
+    let request =
+        station.sent.iter().filter_map(parse_record).rfind(|record| record.key.kind == RecordKind::RELAY_REQUEST);
+    request.map_or_else(Vec::new, |record| RelayRequest::decode(record.body()).unwrap().running_stations)
+}
+
+#[test]
+fn station_behind_a_full_one_is_a_relay_target() {
+    for (status, expected) in [(OfferStatus::Granted, vec![]), (OfferStatus::NoSpace, vec![5])] {
+        let mut station = Harness::new(STATION);
+        let mut fleet = Fleet::clone(&station.config.fleet);
+        fleet.nodes.push(Member { name: "station-2".into(), role: Role::Station, is_revoked: false });
+        station.pass_event(Event::FleetChanged { fleet: fleet.into() });
+        station.open_link(SECOND_STATION);
+        station.pass_message(SECOND_STATION, Message::Neighbors(Neighbors { stations: vec![2, 5], lagging: vec![] }));
+        station.store_in_custody(0);
+        station.pass_reply(SECOND_STATION, status);
+        (0..6).for_each(|_| station.advance_clock(100_000));
+        assert_eq!(list_relay_targets(&station), expected, "{status:?}");
+    }
+}
+
+#[test]
+fn station_behind_a_link_at_a_thousandth_of_its_rate_is_a_relay_target() {
+    let mut station = Harness::new(STATION);
+    let contact = create_contact(STATION, SECOND_STATION, [0, 100 * CYCLE_MS], 1_000_000);
+    station.pass_event(Event::PlanChanged { plan: Arc::new(ContactPlan::new(vec![contact])) });
+    station.open_link(SECOND_STATION);
+    (0..10).for_each(|sequence| station.store_in_custody(sequence));
+    // The driver sends 125 bytes a second of its first transfer, so the other nine would take two cycles.
+    let mut transfers = Vec::new();
+    for elapsed_s in 0..600 {
+        for offer in Vec::from_iter(station.sent.extract_if(.., |sent| matches!(sent, Message::Offer(_)))) {
+            let Message::Offer(Offer { entries, .. }) = offer else { continue };
+            let statuses = vec![OfferStatus::Granted.into(); entries.len()];
+            station.pass_message(SECOND_STATION, Message::Reply(Reply { statuses, ..Reply::default() }));
+        }
+        let (credit_bytes, unsent_bytes) = if elapsed_s == 0 { (1, 0) } else { (0, 150_000 - 125 * elapsed_s) };
+        station.node.poll_transfers(station.now, SECOND_STATION, credit_bytes, unsent_bytes, &mut transfers);
+        station.advance_clock(1000);
+    }
+    assert_eq!(list_relay_targets(&station), [u32::from(SECOND_STATION.0)]);
+}
+
+#[test]
+#[should_panic(expected = "the upload was dropped")]
+fn upload_that_a_pass_left_unacknowledged_goes_on_the_overlapping_pass() {
+    let mut robot = Harness::new(ROBOT);
+    robot.store_in_custody(0);
+    let sent = [SATELLITE, STATION].map(|peer| {
+        robot.open_link(peer);
+        receive_transfers(&mut robot, peer, 2)
+    });
+    assert_eq!(sent, [vec![0], vec![]]);
+    robot.pass_event(Event::LinkClosed { peer: SATELLITE });
+    assert_eq!(receive_transfers(&mut robot, STATION, 2), [0], "the upload was dropped");
+}
+
+#[test]
+#[should_panic(expected = "the range waits")]
+fn satellite_sends_a_range_in_custody_on_a_station_link_that_was_already_open() {
+    let mut satellite = Harness::new(SATELLITE);
+    [STATION, ROBOT].into_iter().for_each(|peer| satellite.open_link(peer));
+    satellite.store_range(0, 0..CHUNK_BYTES, StorageClass::Custody, Some(ROBOT));
+    satellite.pass_event(Event::LinkClosed { peer: ROBOT });
+    assert_eq!(receive_transfers(&mut satellite, STATION, 2), [0], "the range waits");
+}
+
+#[test]
+#[should_panic(expected = "not asked for again")]
+fn download_that_a_put_has_cancelled_is_asked_for_again() {
+    let mut robot = Harness::new(SECOND_ROBOT);
+    robot.open_link(SATELLITE);
+    let granted_count =
+        (0..99).take_while(|sequence| offer_delivery(&mut robot, *sequence, false) == OfferStatus::Granted).count();
+    let last = granted_count as u32 - 1;
+    robot.pass_event(Event::PutRequested { request: 1, size_bytes: 4 * SIZE_BYTES });
+    assert_eq!(offer_delivery(&mut robot, last, false), OfferStatus::Held);
+    robot.pass_message(SATELLITE, Message::Cancel(AliasSet::from_iter((0..last).map(create_alias)).to_encoded()));
+    robot.advance_clock(GRANT_EXCLUSION_MS);
+    let names_last = |sent: &Message| matches!(sent, Message::Unstored(aliases) if aliases.to_set().unwrap().contains(create_alias(last)));
+    assert!(robot.sent.iter().any(names_last), "the cancelled download was not asked for again");
+    assert_eq!(offer_delivery(&mut robot, last, false), OfferStatus::Granted);
+}
