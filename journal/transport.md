@@ -34,7 +34,7 @@ stream before it looks at priorities. In the demo scenario with links at a tenth
 0.1), the first payload on four links took 9, 84, 49 and 52 s; with fairness, 9, 13, 13 and 14 s.
 
 One writer serves both streams, so a payload write that waits for flow control, because the receiver's disk has stalled,
-still delays control messages in that direction.
+delays control messages in that direction: see [stalled-disk-blocks-control.md](stalled-disk-blocks-control.md).
 
 ## Finding a peer when clocks are wrong
 

@@ -33,6 +33,9 @@ const MAX_BLOCK_BYTES: usize = 512 << 10;
 const MIN_MESSAGE_COST_BYTES: usize = 16 << 10;
 /// How long a new link waits for the last transfer of the previous one to be stored.
 const PREVIOUS_RECEPTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// Once a write has blocked for this long, payloads are read and dropped until it returns. Unread ones would fill the
+/// connection's window, which control messages need too.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns when the connection has closed. A protocol error closes it.
 pub async fn receive_streams(link: &Arc<Link>, handle: &NodeHandle) {
@@ -90,6 +93,7 @@ async fn receive_messages(link: &Arc<Link>, handle: &NodeHandle, mut stream: Ord
 
 async fn receive_payloads(link: &Link, handle: &NodeHandle, window: Arc<ReceiveWindow>) -> Result<Infallible> {
     let mut stream = OrderedStream::new(link.connection.accept_uni().await?, window);
+    let writes = StoreWrites::default();
     let mut first_payload = Some(NodeEvent::FirstPayloadReceived { peer: link.peer });
     loop {
         let mut prefix = [0; FRAME_PREFIX_BYTES];
@@ -103,17 +107,46 @@ async fn receive_payloads(link: &Link, handle: &NodeHandle, window: Arc<ReceiveW
         let mut reception = Reception::new(handle.clone(), link, frame, first_byte);
         loop {
             let has_more = reception.read_block(&mut stream, link).await;
+            if writes.is_stalled() {
+                reception.writer = Some(Err(create_stall_error()));
+            }
             if !matches!(has_more, Ok(true)) {
-                handle.run_on_store(|_| reception.finish()).await?;
+                writes.run_operation(handle, || reception.finish()).await?;
                 has_more?;
                 break;
             }
-            let write_block = |_: &_| {
-                reception.writer = Some(reception.write_block());
-                reception
-            };
-            reception = handle.run_on_store(write_block).await?;
+            let written = writes.run_operation(handle, reception.prepare_write()).await?;
+            let (writer, block) = written.unwrap_or_else(|| (Err(create_stall_error()), Vec::new()));
+            (reception.writer, reception.block) = (Some(writer), block);
         }
+    }
+}
+
+fn create_stall_error() -> StoreError {
+    io::Error::new(io::ErrorKind::TimedOut, format!("a write has blocked for over {WRITE_TIMEOUT:?}")).into()
+}
+
+/// Runs one link's operations on the store. Each holds a clone of the pointer until it returns.
+#[derive(Default)]
+struct StoreWrites(Arc<()>);
+
+impl StoreWrites {
+    fn is_stalled(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+
+    /// Returns `None` after [`WRITE_TIMEOUT`], and leaves `operation` running.
+    async fn run_operation<T: Send + 'static>(
+        &self,
+        handle: &NodeHandle,
+        operation: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<Option<T>> {
+        let running = self.0.clone();
+        let run = handle.run_on_store(move |_| {
+            let _running = running;
+            operation()
+        });
+        Ok(tokio::time::timeout(WRITE_TIMEOUT, run).await.ok().transpose()?)
     }
 }
 
@@ -202,21 +235,26 @@ impl Reception {
         Ok(false)
     }
 
-    fn write_block(&mut self) -> Result<ReceptionWriter, StoreError> {
-        let mut writer = self.writer.take().unwrap_or_else(|| self.handle.begin_reception(self.frame.clone()));
-        // After an error the writer ignores further bytes, and `finish` stores the verified prefix.
-        if let Ok(writer) = &mut writer
-            && let Err(error) = writer.write_bytes(&self.block)
-        {
-            tracing::debug!(%error, "cannot write a received block");
+    /// Moves the writer and the block into an operation that writes the block, and returns both.
+    fn prepare_write(&mut self) -> impl FnOnce() -> (Result<ReceptionWriter, StoreError>, Vec<u8>) + use<> {
+        let writer = self.writer.take().ok_or_else(|| (self.handle.clone(), self.frame.clone()));
+        let mut block = std::mem::take(&mut self.block);
+        move || {
+            let mut writer = writer.unwrap_or_else(|(handle, frame)| handle.begin_reception(frame));
+            // After an error the writer ignores further bytes, and `finish` stores the verified prefix.
+            if let Ok(writer) = &mut writer
+                && let Err(error) = writer.write_bytes(&block)
+            {
+                tracing::debug!(%error, "cannot write a received block");
+            }
+            block.clear();
+            (writer, block)
         }
-        self.block.clear();
-        writer
     }
 
     /// Writes the last block, and reports the result when it is durable.
     fn finish(mut self) {
-        let (writer, alias) = (self.write_block(), self.frame.envelope.alias());
+        let (writer, alias) = (self.prepare_write()().0, self.frame.envelope.alias());
         let Self {
             handle: NodeHandle { reporter, .. }, peer, first_byte_real_us, last_byte_real_us, subscription, ..
         } = self;

@@ -8,6 +8,7 @@ mod discovery;
 mod lasting_links;
 mod network;
 mod puts;
+mod stalled_disk;
 mod transport;
 
 use std::time::{Duration, Instant};
