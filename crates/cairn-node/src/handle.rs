@@ -218,8 +218,13 @@ impl NodeHandle {
 
     /// Protects those of `aliases` that are held, and absent from [`Snapshot::pending_deletions`], after this call.
     pub fn pin_items(&self, aliases: AliasSet) {
-        self.pins.insert_all(&aliases.difference(&self.snapshot.load().pending_deletions));
+        self.delay_deletions(&aliases);
         self.reporter.report_event(Event::Pinned { aliases });
+    }
+
+    /// The part of [`Self::pin_items`] that does not change which payloads are evicted, only how soon they are deleted.
+    pub(crate) fn delay_deletions(&self, aliases: &AliasSet) {
+        self.pins.insert_all(&aliases.difference(&self.snapshot.load().pending_deletions));
     }
 
     pub async fn declare_intent(&self, intent: Intent) -> Result<(), NodeError> {

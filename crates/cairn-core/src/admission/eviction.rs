@@ -17,6 +17,8 @@ use crate::timer::has_elapsed;
 
 /// A payload that a query has listed stays in [`Tier::Pinned`] for this long.
 pub const PIN_MS: i64 = 120_000;
+/// Pins within this time share a group, which lasts until the latest of them may expire.
+const PIN_MERGE_MS: i64 = PIN_MS / 8;
 /// Each eviction ranks the whole cache, so it frees this fraction of the capacity beyond what is needed.
 const BATCH_DIVISOR: u64 = 16;
 /// The maximum number of bytes, beyond what is needed, that one eviction takes from pinned payloads.
@@ -144,7 +146,7 @@ pub fn select_victims(ranked: &[Victim], shortfall_bytes: u64, batch_bytes: u64)
 #[derive(Default)]
 pub struct Eviction {
     /// What queries have listed.
-    pins: PinSet<PIN_MS, { PIN_MS / 8 }>,
+    pins: PinSet<{ PIN_MS + PIN_MERGE_MS }, PIN_MERGE_MS>,
     exhaustion: Option<Exhaustion>,
 }
 
@@ -260,5 +262,21 @@ impl Eviction {
             (tier, victim.relay_rank, victim.score.to_bits(), victim.captured_at, victim.alias)
         });
         victims
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cairn_model::alias::StreamId;
+
+    use super::*;
+
+    #[test]
+    fn a_pin_that_joins_a_group_lasts_its_whole_time() {
+        let (mut eviction, later_ms) = (Eviction::default(), PIN_MERGE_MS - 1);
+        let [first, second] = [0, 1].map(|sequence| Alias { stream: StreamId(1), sequence });
+        eviction.pin_payloads(AliasSet::from_iter([first]), 0);
+        eviction.pin_payloads(AliasSet::from_iter([second]), later_ms);
+        assert!(eviction.is_pinned(second, later_ms + PIN_MS));
     }
 }

@@ -23,7 +23,7 @@ const RELEASE_POLL_PERIOD: Duration = Duration::from_millis(1);
 pub enum Resource {
     /// JSON bodies that are being received, and answers that are being sent.
     Memory,
-    /// The payloads of chunked puts.
+    /// The payloads of chunked puts, and of downloads that an eviction has overtaken.
     TemporaryFile,
 }
 

@@ -4,6 +4,8 @@
 //! eviction can interrupt it. A large one, or any while slow clients hold that memory, is read and verified again in
 //! blocks as the client takes them.
 
+mod streamed;
+
 use std::ops::{Bound, Range};
 use std::sync::Arc;
 
@@ -18,7 +20,9 @@ use futures_util::{StreamExt, stream};
 use headers::{ETag, HeaderMapExt, IfMatch, IfNoneMatch, IfRange};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use self::streamed::StreamedPayload;
 use super::Api;
+use super::connections::Connection;
 use super::extract::Segment;
 use super::metering::{HeldMemory, attach_guard};
 use super::observations::build_not_held_error;
@@ -49,11 +53,10 @@ impl DownloadBuffers {
     }
 
     /// Reads the next block, or one chunk if there is no memory for a block. It is empty at the end.
-    fn read_block(&self, reader: &mut PayloadReader) -> Result<Bytes, StoreError> {
-        let block_bytes = if reader.is_packed() { PACKED_BLOCK_BYTES } else { STREAMED_BLOCK_BYTES };
+    fn read_block(&self, payload: &StreamedPayload, block_bytes: u32) -> Result<Bytes, StoreError> {
         let permit = self.try_reserve(block_bytes);
         let min_bytes = if permit.is_some() { block_bytes as usize } else { 1 };
-        Ok(attach_guard(reader.read_block(min_bytes)?, permit))
+        Ok(attach_guard(payload.read_block(min_bytes)?, permit))
     }
 }
 
@@ -66,15 +69,23 @@ impl DownloadBuffers {
               (status = 206, description = "The requested range",
                content((Payload = "application/octet-stream"), (Payload = "*/*"))),
               (status = 304, description = "`If-None-Match` names the payload hash")))]
-pub async fn get_payload(api: Api, Segment(id): Segment, method: Method, headers: HeaderMap) -> ApiResult<Response> {
+pub async fn get_payload(
+    api: Api,
+    Extension(connection): Extension<Connection>,
+    Segment(id): Segment,
+    method: Method,
+    headers: HeaderMap,
+) -> ApiResult<Response> {
     let id = id.parse()?;
-    let download = Download { node: api.node.clone(), buffers: api.download_buffers.clone(), method, headers };
+    let download =
+        Download { node: api.node.clone(), connection, buffers: api.download_buffers.clone(), method, headers };
     let read_payload = move |store: &Store| store.read_first_intact(id, |reader| download.build_response(reader));
     api.node.run_on_store(read_payload).await??.ok_or_else(|| build_not_held_error(id))
 }
 
 struct Download {
     node: NodeHandle,
+    connection: Connection,
     buffers: DownloadBuffers,
     method: Method,
     headers: HeaderMap,
@@ -163,17 +174,22 @@ impl Download {
         {
             return Ok(attach_guard(reader.read_to_end()?, permit).into());
         }
-        // Verifying a packed payload first would download it twice.
-        let mut reader = if reader.is_packed() { reader } else { reader.verify_range()? };
-        let first_block = self.buffers.read_block(&mut reader)?;
         self.node.pin_items([reader.envelope().alias()].into_iter().collect());
+        // Verifying a packed payload first would download it twice.
+        let (reader, block_bytes) = if reader.is_packed() {
+            (reader, PACKED_BLOCK_BYTES)
+        } else {
+            (reader.verify_range()?, STREAMED_BLOCK_BYTES)
+        };
+        let payload = StreamedPayload::new(reader, &self.node, &self.connection);
+        let first_block = self.buffers.read_block(&payload, block_bytes)?;
         // A failed read closes the connection short of `Content-Length`, which clients report as an error.
-        let state = (self.node.clone(), self.buffers.clone(), reader);
-        let later_blocks = stream::try_unfold(state, async |(node, buffers, mut reader)| {
-            let read_block = move |_: &Store| (buffers.read_block(&mut reader), buffers, reader);
-            let (block, buffers, reader) = node.run_on_store(read_block).await?;
+        let state = (self.node.clone(), self.buffers.clone(), payload);
+        let later_blocks = stream::try_unfold(state, move |(node, buffers, payload)| async move {
+            let read_block = move |_: &Store| (buffers.read_block(&payload, block_bytes), buffers, payload);
+            let (block, buffers, payload) = node.run_on_store(read_block).await?;
             Ok::<_, NodeError>(
-                Some(block?).filter(|block| !block.is_empty()).map(|block| (block, (node, buffers, reader))),
+                Some(block?).filter(|block| !block.is_empty()).map(|block| (block, (node, buffers, payload))),
             )
         });
         Ok(Body::from_stream(stream::iter([Ok(first_block)]).chain(later_blocks)))

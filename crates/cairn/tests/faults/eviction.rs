@@ -116,10 +116,38 @@ async fn payload_is_whole_or_a_clean_error_while_eviction_races_puts_and_recepti
     assert!(robot.get_status().await.counters.payload_bytes_received > 10 * u64::from(SMALL_BYTES));
 
     let mut received = Vec::new();
+    // The node may have closed the connection, because this client has not read for so long.
     while let Ok(chunk) = slow_response.chunk().await {
-        received.extend(chunk.expect("the response of an evicted payload must end with an error"));
+        let Some(chunk) = chunk else {
+            assert_eq!(received.len(), STREAMED_BYTES as usize, "a short response must end with an error");
+            break;
+        };
+        received.extend(chunk);
     }
     assert!(streamed_capture.payload.starts_with(&received));
+}
+
+#[tokio::test]
+async fn download_keeps_its_bytes_when_a_put_evicts_its_payload() {
+    let mut scenario = build_scenario(1, 1, 2);
+    scenario.nodes[0].storage_bytes = 22 << 20;
+    for contact in &mut scenario.contacts {
+        (contact.rate_ab_bps, contact.rate_ba_bps) = (8 * contact.rate_ab_bps, 8 * contact.rate_ba_bps);
+    }
+    let fleet = Fleet::start(scenario).await;
+    let [robot] = fleet.get_nodes();
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let capture = Capture::new(0, 16 << 20, 0.5);
+    let ids = [robot.put_capture(capture.clone()).await.unwrap().id];
+    fleet.wait_until_saved(robot, &ids).await;
+    let mut response = request_payload(&http, robot, &ids[0]).await.unwrap();
+    // The pin from the start of the download has then expired.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    let mut received = response.chunk().await.unwrap().unwrap().to_vec();
+    robot.put_capture(Capture::new(1, 8 << 20, 0.5)).await.unwrap();
+    assert!(request_payload(&http, robot, &ids[0]).await.is_none());
+    received.extend(response.bytes().await.unwrap());
+    assert!(received == capture.payload);
 }
 
 #[tokio::test]

@@ -82,7 +82,8 @@ fn ranking_omits_custody_and_puts_pinned_payloads_last() {
     };
     assert_eq!(list_victims(TransferClass::Archive, START), [2, 3, 1]);
     assert_eq!(list_victims(TransferClass::Delivery, START), [2, 3]);
-    assert_eq!(list_victims(TransferClass::Delivery, START + 120_000), [1, 2, 3]);
+    assert_eq!(list_victims(TransferClass::Delivery, START + 120_000), [2, 3]);
+    assert_eq!(list_victims(TransferClass::Delivery, START + 135_000), [1, 2, 3]);
 }
 
 #[test]
