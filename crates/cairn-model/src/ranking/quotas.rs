@@ -2,6 +2,8 @@
 //!
 //! A source may take half of a limit, and beyond that only what the other sources do not need.
 
+use std::cmp::Reverse;
+
 use rustc_hash::FxHashMap;
 
 use super::Query;
@@ -15,15 +17,15 @@ struct Amount {
 }
 
 impl Amount {
-    fn add_candidate(&mut self, candidate: &Candidate) {
+    fn add_item(&mut self, size_bytes: u64) {
         self.item_count += 1;
-        self.size_bytes += u64::from(candidate.size_bytes);
+        self.size_bytes += size_bytes;
     }
 }
 
 #[derive(Clone, Copy, Default)]
 struct SourceAmounts {
-    /// What an answer without limits would list.
+    /// The number of items that an answer without limits would list, and the size of those that fit in half of the limit.
     required: Amount,
     listed: Amount,
 }
@@ -43,21 +45,29 @@ impl SourceQuotas {
             size_bytes: query.max_bytes.unwrap_or(u64::MAX),
         };
         let mut quotas = Self { limits, required: Amount::default(), by_source: FxHashMap::default() };
-        for candidate in required.filter(|candidate| u64::from(candidate.size_bytes) <= limits.size_bytes) {
-            quotas.required.add_candidate(candidate);
-            quotas.by_source.entry(candidate.source).or_default().required.add_candidate(candidate);
+        let mut required =
+            Vec::from_iter(required.filter(|candidate| u64::from(candidate.size_bytes) <= limits.size_bytes));
+        if query.max_bytes.is_some() {
+            required.sort_unstable_by_key(|candidate| Reverse(candidate.with_own_value()));
+        }
+        for candidate in required {
+            let own = &mut quotas.by_source.entry(candidate.source).or_default().required;
+            let size_bytes = u64::from(candidate.size_bytes);
+            let size_bytes = if own.size_bytes + size_bytes <= limits.size_bytes / 2 { size_bytes } else { 0 };
+            own.add_item(size_bytes);
+            quotas.required.add_item(size_bytes);
         }
         quotas
     }
 
-    /// The candidate with which a source passes half of a limit still has room, so that the limit can be used up.
     pub fn has_room(&self, candidate: &Candidate) -> bool {
         let SourceAmounts { required, listed } = self.by_source.get(&candidate.source).copied().unwrap_or_default();
         let mut increased = listed;
-        increased.add_candidate(candidate);
+        increased.add_item(candidate.size_bytes.into());
         let is_within_quota = |select: fn(Amount) -> u64| {
             let limit = select(self.limits);
-            select(listed) < limit.div_ceil(2) || select(increased) + select(self.required) - select(required) <= limit
+            select(increased) <= limit.div_ceil(2)
+                || select(increased) + select(self.required) - select(required) <= limit
         };
         is_within_quota(|amount| amount.item_count) && is_within_quota(|amount| amount.size_bytes)
     }
@@ -66,7 +76,7 @@ impl SourceQuotas {
     pub fn try_take(&mut self, candidate: &Candidate) -> bool {
         let has_room = self.has_room(candidate);
         if has_room {
-            self.by_source.entry(candidate.source).or_default().listed.add_candidate(candidate);
+            self.by_source.entry(candidate.source).or_default().listed.add_item(candidate.size_bytes.into());
         }
         has_room
     }

@@ -212,6 +212,28 @@ fn one_source_takes_at_most_half_of_a_limit_that_others_need() {
 }
 
 #[test]
+fn a_source_passes_half_of_max_bytes_only_with_what_others_leave_unused() {
+    for (sizes, expected) in [
+        ([&[490, 490, 490][..], &[240, 240]], [490, 480]),
+        ([&[600], &[240, 240]], [0, 480]),
+        ([&[600], &[600]], [600, 0]),
+        ([&[300, 300, 300], &[300, 300, 300]], [600, 300]),
+    ] {
+        let sources = (0..).zip(sizes).flat_map(|(source, sizes)| sizes.iter().map(move |size| (source, *size)));
+        let build_hole = |((source, size_bytes), id): ((u64, u32), u32)| {
+            let alias = Alias { stream: StreamId(source << 48), sequence: id };
+            Item { alias, size_bytes, ..make_hole(id, id as usize..id as usize + 1, source as i64) }
+        };
+        let items: Vec<_> = sources.zip(0..).map(build_hole).collect();
+        let mut listed_bytes = [0; 2];
+        for ranked in run_query(&items, &make_fleet(), Query { max_bytes: Some(1000), ..Query::default() }).items {
+            listed_bytes[items[ranked.index].alias.stream.source().index()] += items[ranked.index].size_bytes;
+        }
+        assert_eq!(listed_bytes, expected, "{sizes:?}");
+    }
+}
+
+#[test]
 fn coverage_does_not_depend_on_the_limits() {
     let items = [make_item(0, 0..3, 0), make_item(1, 0..1, 1), make_hole(2, 0..1, 0), make_hole(3, 0..2, 1)];
     let headers = [make_hole(4, 5..6, 0), make_hole(5, 6..7, 0)];
