@@ -1,6 +1,7 @@
 //! One failure at a time, on small fleets of real processes. Tests wait for conditions, never for a fixed time, so a
 //! slow machine only makes them longer.
 
+mod answers;
 mod clocks;
 mod completeness;
 mod disks;

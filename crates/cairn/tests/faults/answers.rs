@@ -1,0 +1,47 @@
+//! Answers that are known to be wrong. Each test is expected to fail on its last assertion.
+
+use cairn_client::{PutParameters, QueryRequest};
+
+use crate::fleet::{AREA, Capture, Fleet, KIND, Node, build_scenario, wait_until};
+
+/// Waits until `robot` has every header of the area that a station holds now.
+async fn wait_until_complete(fleet: &Fleet, robot: Node<'_>) {
+    let (query, now) = (QueryRequest::for_area(AREA), fleet.get_time());
+    let is_complete =
+        async || robot.get_client().query_area(&query).await.unwrap().coverage[KIND].complete_through > Some(now);
+    wait_until("the robot's headers are complete", is_complete).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the corrected observation has no mark")]
+async fn a_correction_far_from_its_predecessor_marks_it_on_other_robots() {
+    let fleet = Fleet::start(build_scenario(2, 1, 2)).await;
+    let [scout, rover] = fleet.get_nodes();
+    rover.declare_intent().await;
+    let ids = scout.put_captures(0..1).await;
+    let capture = Capture::from_seed(1);
+    let parameters = PutParameters { lat: 72.0, ..capture.parameters }.with_supersedes(&ids);
+    let correction_id = scout.put_capture(Capture { parameters, ..capture }).await.unwrap().id;
+    fleet.wait_until_saved(scout, &[ids[0].clone(), correction_id]).await;
+    wait_until_complete(&fleet, rover).await;
+    let answer = rover.get_client().query_area(&QueryRequest::for_area(AREA)).await.unwrap();
+    assert_eq!(answer.features.len() + answer.pending.len(), 1);
+    assert!(answer.iter_current().next().is_none(), "the corrected observation has no mark");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the repeat counts as another observation")]
+async fn a_put_that_is_repeated_after_its_eviction_counts_once() {
+    let mut scenario = build_scenario(1, 1, 2);
+    scenario.nodes[0].storage_bytes = 1 << 20;
+    let fleet = Fleet::start(scenario).await;
+    let [robot, _, station] = fleet.get_nodes();
+    // Each put evicts the one before.
+    for seed in [0, 1, 0] {
+        robot.put_capture(Capture::new(seed, 500_000, 0.5)).await.unwrap();
+        fleet.wait_until_drained().await;
+    }
+    station.wait_for_status("has caught up", |status| !status.catching_up).await;
+    assert_eq!(station.list_ids().await.unwrap().len(), 2);
+    assert_eq!(station.get_status().await.observation_count, 2, "the repeat counts as another observation");
+}
