@@ -18,7 +18,8 @@ pub struct ClientOptions {
     pub retry_count: u32,
     /// No retry starts later than this after the first failure. Each waits for as long as `Retry-After` asks.
     pub retry_timeout: Duration,
-    /// The longest time in which no part of a request leaves, and no part of its response arrives.
+    /// The longest time in which no part of a request leaves, and no part of its response arrives. Socket buffers hide
+    /// the progress of an upload, so while the node answers other requests it gets one more for each 256 KiB, up to 32.
     pub timeout: Duration,
     /// PEM certificates to trust for an `https` URL, in place of the system's.
     pub root_certificates_pem: Option<Vec<u8>>,
@@ -117,7 +118,19 @@ impl Client {
     /// Returns as soon as something has arrived after `request.cursor`, and with empty lists after `request.timeout_s`,
     /// which must be below [`ClientOptions::timeout`]. Pass the result's `cursor` to the next call.
     pub async fn watch_area(&self, request: &WatchRequest) -> Result<Arrivals, Error> {
-        self.fetch_json(self.build_request(Method::POST, &["watch"]).json(request)).await
+        let send_watch = async |request: &WatchRequest| -> Result<Arrivals, Error> {
+            self.fetch_json(self.build_request(Method::POST, &["watch"]).json(request)).await
+        };
+        // A retry without a cursor would start later, and skip the changes in between. The node refuses other timeouts.
+        let may_wait = request.timeout_s.is_none_or(|timeout_s| timeout_s > 0.0 && timeout_s <= MAX_WATCH_TIMEOUT_S);
+        if request.cursor.is_some() || !may_wait {
+            return send_watch(request).await;
+        }
+        let start = send_watch(&WatchRequest { timeout_s: Some(0.0), ..request.clone() }).await?;
+        if start.has_changes() {
+            return Ok(start);
+        }
+        send_watch(&WatchRequest { cursor: Some(start.cursor), ..request.clone() }).await
     }
 
     pub async fn list_areas(&self) -> Result<AreaCollection, Error> {

@@ -10,6 +10,7 @@ mod types {
     pub mod budget;
     pub mod intent;
     pub mod observation;
+    pub mod properties;
     pub mod query;
     pub mod status;
 }
@@ -21,5 +22,6 @@ pub use limits::{AnswerLimits, Shortfall, ShortfallReason, Shortfalls};
 pub use types::budget::*;
 pub use types::intent::*;
 pub use types::observation::*;
+pub use types::properties::Properties;
 pub use types::query::*;
 pub use types::status::*;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use reqwest::header::{CONTENT_LENGTH, RETRY_AFTER};
-use reqwest::{Body, Request, Response, StatusCode};
+use reqwest::{Body, Method, Request, Response, StatusCode};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -16,6 +16,9 @@ const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// An upload counts as progressing whenever the connection takes another block.
 const UPLOAD_BLOCK_BYTES: usize = 64 << 10;
+/// What the socket buffers on the way can hold of an upload, and how much of that must drain in each timeout.
+const MAX_BUFFERED_BYTES: usize = 8 << 20;
+const BYTES_PER_PROBE: usize = 256 << 10;
 
 #[derive(Clone)]
 pub(crate) struct Transport {
@@ -63,15 +66,40 @@ impl Transport {
 
     async fn send_once(&self, mut request: Request, payload: Option<Bytes>) -> Result<(StatusCode, Bytes), Failure> {
         let progress = Arc::new(Notify::new());
+        let mut probe = request.try_clone().expect("request bodies are in memory");
+        *probe.method_mut() = Method::OPTIONS;
+        let probe_count = payload.as_ref().map_or(0, |payload| payload.len().min(MAX_BUFFERED_BYTES) / BYTES_PER_PROBE);
         if let Some(payload) = payload {
             request.headers_mut().insert(CONTENT_LENGTH, payload.len().into());
             *request.body_mut() = Some(stream_payload(payload, progress.clone()));
         }
-        let wait_for_stall = async { while timeout(self.timeout, progress.notified()).await.is_ok() {} };
+        let wait_for_stall = async {
+            loop {
+                tokio::select! {
+                    () = progress.notified() => {}
+                    () = self.wait_for_timeout(&probe, probe_count) => break,
+                }
+            }
+        };
         tokio::select! {
             result = self.exchange_messages(request, &progress) => result,
             () = wait_for_stall => Err(Error::Timeout(self.timeout).into()),
         }
+    }
+
+    /// Waits for one timeout, and for up to `probe_count` more while the node responds to `probe` with a status below 500. Socket
+    /// buffers hide the progress of an upload, and a node that responds would itself end an upload that has stalled.
+    async fn wait_for_timeout(&self, probe: &Request, probe_count: usize) {
+        let half = self.timeout / 2;
+        for _ in 0..probe_count {
+            sleep(half).await;
+            let probe = probe.try_clone().expect("request bodies are in memory");
+            let (response, ()) = tokio::join!(timeout(half, self.http.execute(probe)), sleep(half));
+            if !response.is_ok_and(|response| response.is_ok_and(|response| !response.status().is_server_error())) {
+                return;
+            }
+        }
+        sleep(self.timeout).await;
     }
 
     async fn exchange_messages(&self, request: Request, progress: &Notify) -> Result<(StatusCode, Bytes), Failure> {

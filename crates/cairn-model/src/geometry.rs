@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use geo::{
-    Area as _, BooleanOps, Coord, Haversine, Length, LineString, MapCoords, MultiPolygon, Polygon, Rect, Translate,
-    Validation,
+    Area as _, BooleanOps, BoundingRect, Coord, Haversine, Length, LineString, MapCoords, MultiPolygon, Polygon, Rect,
+    Translate, Validation,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -300,8 +300,12 @@ fn cut_at_antimeridian(polygon: Polygon) -> Vec<Polygon> {
     if polygon.exterior().coords().all(|vertex| vertex.x <= 180.0) {
         return vec![polygon];
     }
-    let clip_hemisphere = |west| polygon.intersection(&Rect::new((west, -90.0), (west + 180.0, 90.0)).to_polygon());
-    let parts = clip_hemisphere(0.0).into_iter().chain(clip_hemisphere(180.0).translate(-360.0, 0.0));
+    // Clipping rounds to a grid that is proportional to the extent of its operands, so the boxes are small too.
+    let bounds = polygon.bounding_rect().expect("the polygon has a vertex");
+    let margin = bounds.width().max(bounds.height());
+    let (min, max) = (bounds.min() - Coord { x: margin, y: margin }, bounds.max() + Coord { x: margin, y: margin });
+    let clip_side = |outer_x| polygon.intersection(&Rect::new((outer_x, min.y), (180.0, max.y)).to_polygon());
+    let parts = clip_side(min.x.min(180.0)).into_iter().chain(clip_side(max.x).translate(-360.0, 0.0));
     // Clipping rounds coordinates, which can leave the cut just out of range.
     parts.map(|part| part.map_coords(|Coord { x, y }| Coord { x: x.clamp(-180.0, 180.0), y })).collect()
 }
@@ -340,6 +344,13 @@ mod tests {
         tiler.add_batch(geometry).unwrap();
         assert_eq!(region, tiler.into_coverage().map(|cell| Cell(cell.into())).collect());
         Ok(region)
+    }
+
+    #[test]
+    fn a_thin_footprint_across_the_antimeridian_keeps_both_parts() {
+        let (west, east, south, north) = (179.9995, -179.9995, 68.0, 68.000_000_1);
+        let ring = vec![[west, south], [east, south], [east, north], [west, north], [west, south]];
+        assert_eq!(split_rings_at_antimeridian(&[ring]).len(), 2);
     }
 
     fn count_cells(object: &Value) -> usize {

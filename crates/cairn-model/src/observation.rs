@@ -30,7 +30,7 @@ pub const EXTENDED_HEADER_FORMAT: u8 = 2;
 const FIXED_HEADER_BYTES: usize = 66;
 const IMPORTANCE_SCALE: f64 = 1e9;
 /// The years 1 to 9998, which RFC 3339 can express in every time zone.
-const CAPTURE_TIMES: RangeInclusive<Timestamp> = -62_135_596_800_000..=253_370_764_799_999;
+pub const CAPTURE_TIMES: RangeInclusive<Timestamp> = -62_135_596_800_000..=253_370_764_799_999;
 
 /// A field of a header, envelope or frame that is outside its limits.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]

@@ -1,5 +1,6 @@
 //! The archive listing, in arrival order, and the validity of its cursors.
 
+use std::fs::File;
 use std::ops::RangeInclusive;
 
 use cairn_model::Timestamp;
@@ -9,6 +10,7 @@ use cairn_model::grid::Position;
 use rusqlite::named_params;
 
 use crate::error::Result;
+use crate::index::LOG_FILE;
 use crate::index::row::{PayloadRow, select_rows};
 use crate::index::summaries::{WINDOW_ARRIVAL_COUNT, build_window_condition, skip_windows};
 use crate::store::Store;
@@ -60,8 +62,14 @@ impl Store {
         })
     }
 
-    /// Returns whether every arrival since `cursor` was issued in `epoch` has a higher number. That is unknown after a
-    /// wipe or an index rebuild, and after a rollback to before `epoch`.
+    /// Makes the arrival numbers so far durable. Otherwise a power loss gives the latest arrivals new ones.
+    pub fn sync_arrivals(&self) -> Result<()> {
+        // SQLite locks only the other files of the index, so closing this one releases no lock.
+        Ok(File::open(self.volume().directory.path.join(LOG_FILE))?.sync_data()?)
+    }
+
+    /// Returns whether exactly the arrivals since `cursor` was issued in `epoch` have higher numbers. That is unknown
+    /// after a wipe or an index rebuild, and after a rollback to before `cursor`.
     pub fn is_cursor_valid(&self, epoch: u64, cursor: u64) -> Result<bool> {
         let sql = "SELECT 1 FROM epochs WHERE id = ? AND NOT EXISTS (SELECT 1 FROM epochs AS later
                    WHERE later.first_arrival > epochs.first_arrival AND later.first_arrival <= ?)";

@@ -1,5 +1,6 @@
 """One method per endpoint."""
 
+import ipaddress
 import json
 import math
 import ssl
@@ -26,7 +27,6 @@ MAX_RETRY_DELAY_S = 5.0
 WATCH_RESPONSE_TIMEOUT_S = 5.0
 TRANSIENT_STATUSES = (429, 502, 503, 504)
 ERROR_TYPES: dict[int, type[ApiError]] = {404: NotFoundError, 507: StorageFullError}
-LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 
 ClientT = TypeVar("ClientT", bound="Client")
 ModelT = TypeVar("ModelT", bound=BaseModel)
@@ -67,7 +67,7 @@ class Client:
             if url.lower().startswith("https://")
             else ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT),
             # A proxy from the environment must not receive requests for this machine, or their token.
-            trust_env=httpx.URL(url).host not in LOOPBACK_HOSTS,
+            trust_env=not _is_loopback(httpx.URL(url).host),
         )
 
     def __enter__(self: ClientT) -> ClientT:
@@ -207,6 +207,18 @@ class Client:
             timeout_s=timeout_s,
         )
         call_timeout_s = None if timeout_s is None else timeout_s + WATCH_RESPONSE_TIMEOUT_S
+        if cursor is None and (timeout_s is None or timeout_s > 0):
+            # A retry without a cursor would start later, and skip the changes in between.
+            started_at_s = time.monotonic()
+            start = self._fetch_model(
+                models.Arrivals, "POST", "watch", json=body | {"timeout_s": 0}, timeout_s=call_timeout_s
+            )
+            if start.features or start.pending or start.removed or start.reset:
+                return start
+            body["cursor"] = start.cursor
+            if call_timeout_s is not None:
+                call_timeout_s -= time.monotonic() - started_at_s
+                body["timeout_s"] = max(round(call_timeout_s - WATCH_RESPONSE_TIMEOUT_S, 3), 0)
         return self._fetch_model(models.Arrivals, "POST", "watch", json=body, timeout_s=call_timeout_s)
 
     def iter_pages(
@@ -384,6 +396,13 @@ class _Problem(BaseModel):
     detail: str
     field: str | None = None
     value: str | None = None
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 def _parse_retry_after(response: httpx.Response) -> float:

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use jiff::Timestamp;
-use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value};
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
+
+use super::properties::{Properties, deserialize_with_header};
 
 /// Describes the payload of a put. The same parameters, media type and payload on the same node give the same id.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, IntoParams)]
@@ -25,7 +26,7 @@ pub struct PutParameters {
     pub radius_m: Option<f64>,
     /// In (0, 1]. Default 1.
     pub importance: Option<f64>,
-    /// A JSON object of at most 1,024 bytes.
+    /// A JSON object of at most 1,024 bytes and 112 levels.
     pub properties: Option<String>,
     /// In place of `radius_m`: the observed ground as a GeoJSON LineString or Polygon of at most 64 vertices.
     pub footprint: Option<String>,
@@ -112,7 +113,7 @@ pub struct Header {
     pub importance: f64,
     pub media_type: String,
     #[schema(value_type = Object)]
-    pub properties: Map<String, Value>,
+    pub properties: Properties,
     pub size_bytes: u64,
     /// The BLAKE3 hash of the payload, in hexadecimal.
     pub payload_hash: String,
@@ -138,14 +139,27 @@ pub enum State {
     Saved,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, ToSchema)]
 pub struct Observation {
     #[serde(flatten)]
     pub header: Header,
     pub state: State,
-    /// The ids of the unretracted observations, known to this node, that correct this one.
+    /// The ids of the unretracted observations, known to this node, that correct this one and are not dated in the future.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub superseded_by: Vec<String>,
+}
+
+impl<'de> Deserialize<'de> for Observation {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        struct Members {
+            state: State,
+            #[serde(default)]
+            superseded_by: Vec<String>,
+        }
+        let (header, Members { state, superseded_by }) = deserialize_with_header(deserializer)?;
+        Ok(Self { header, state, superseded_by })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::Timestamp;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
 
+use super::properties::deserialize_with_header;
 use crate::{Feature, GeoJsonType, Header};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -130,7 +131,7 @@ impl Arrivals {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, ToSchema)]
 pub struct RankedHeader {
     #[serde(flatten)]
     pub header: Header,
@@ -140,7 +141,7 @@ pub struct RankedHeader {
     /// other observation, and does not count in `newest_age_s`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub captured_in_future: bool,
-    /// The ids of the unretracted observations, known to this node, that correct this one.
+    /// The ids of the unretracted observations, known to this node, that correct this one and are not dated in the future.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub superseded_by: Vec<String>,
     /// For a `route`: the distance along it to the first point at which its buffer touches the footprint.
@@ -149,6 +150,24 @@ pub struct RankedHeader {
     /// For a `route` with `times`: when the robot passes that point.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub passed_at: Option<Timestamp>,
+}
+
+impl<'de> Deserialize<'de> for RankedHeader {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        struct Members {
+            value: f64,
+            #[serde(default)]
+            captured_in_future: bool,
+            #[serde(default)]
+            superseded_by: Vec<String>,
+            route_offset_m: Option<f64>,
+            passed_at: Option<Timestamp>,
+        }
+        let (header, Members { value, captured_in_future, superseded_by, route_offset_m, passed_at }) =
+            deserialize_with_header(deserializer)?;
+        Ok(Self { header, value, captured_in_future, superseded_by, route_offset_m, passed_at })
+    }
 }
 
 /// What the node holds of one kind, whatever `limit` and `max_bytes` are. Ground that is not covered is unknown, not safe.

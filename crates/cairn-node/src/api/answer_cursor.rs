@@ -14,7 +14,7 @@ use cairn_store::Store;
 use geo::CoordsIter;
 use parking_lot::Mutex;
 
-use super::cursor::{format_cursor, resolve_cursor};
+use super::cursor::{format_cursor, resolve_cursor_of_disk};
 use super::matches::Matches;
 use super::problem::ApiResult;
 
@@ -133,7 +133,7 @@ impl CursorHistory {
     /// Returns `None` for a valid cursor whose state the node no longer knows, as after a restart.
     pub fn resolve_cursor(&self, store: &Store, text: &str) -> ApiResult<Option<AnswerCursor>> {
         let (listing_text, numbers) = text.split_once('_').unwrap_or((text, ""));
-        let last_arrival = resolve_cursor(store, listing_text)?;
+        let last_arrival = resolve_cursor_of_disk(store, listing_text)?;
         let is_from_this_start = format_cursor(store, last_arrival)? == listing_text;
         Ok(self.find_cursor(last_arrival, numbers).filter(|_| is_from_this_start))
     }

@@ -82,7 +82,7 @@ pub fn convert_header(envelope: &Envelope) -> Header {
         importance: metadata.importance(),
         media_type: metadata.media_type.clone(),
         // A valid header holds a JSON object or the empty string.
-        properties: serde_json::from_str(&metadata.properties).unwrap_or_default(),
+        properties: metadata.properties.parse().unwrap_or_default(),
         size_bytes: header.size_bytes.into(),
         payload_hash: blake3::Hash::from(header.payload_hash).to_string(),
         footprint: metadata.outline.as_ref().map(convert_outline),

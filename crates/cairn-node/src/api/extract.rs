@@ -3,11 +3,35 @@
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
+use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 
 use super::body::BodyLimit;
 use super::problem::{ApiError, ApiResult};
+
+/// Common parsers stop at 128 levels, and a response embeds what a client has stored some levels down.
+const MAX_STORED_DEPTH: usize = 112;
+
+fn measure_depth(value: &Value) -> usize {
+    match value {
+        Value::Array(values) => 1 + values.iter().map(measure_depth).max().unwrap_or(0),
+        Value::Object(members) => 1 + members.values().map(measure_depth).max().unwrap_or(0),
+        _ => 0,
+    }
+}
+
+/// Refuses a value for later responses that would make them too deep for their clients.
+pub fn check_depth(field: &str, value: &Value) -> ApiResult<()> {
+    match measure_depth(value) {
+        ..=MAX_STORED_DEPTH => Ok(()),
+        depth => Err(ApiError::for_field(
+            field,
+            value,
+            format!("it has {depth} levels, above the limit of {MAX_STORED_DEPTH}"),
+        )),
+    }
+}
 
 /// A JSON object of at most `MAX_BYTES`, whatever its `Content-Type`.
 pub struct JsonBody<T, const MAX_BYTES: u32 = { 2 << 20 }>(pub T);
@@ -34,6 +58,11 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Parameters<T> {
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
         let pairs = parts.uri.query().unwrap_or_default().split('&');
+        // The parser below would replace such bytes by U+FFFD.
+        if let Some(pair) = pairs.clone().find(|pair| percent_decode_str(pair).decode_utf8().is_err()) {
+            let (name, value) = pair.split_once('=').unwrap_or((pair, ""));
+            return Err(ApiError::for_field(name, value, "it is not percent-encoded UTF-8"));
+        }
         let text = pairs.filter(|pair| !matches!(pair.split_once('='), Some((_, "")))).collect::<Vec<_>>().join("&");
         let mut pairs = form_urlencoded::parse(text.as_bytes());
         serde_path_to_error::deserialize(serde_urlencoded::Deserializer::new(pairs)).map(Self).map_err(|error| {

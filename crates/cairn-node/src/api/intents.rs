@@ -10,14 +10,15 @@ use cairn_model::alias::AliasSet;
 use cairn_model::fix::check_position;
 use cairn_model::fleet::Fleet;
 use cairn_model::grid::Region;
-use cairn_model::observation::{FieldError, validate_name};
+use cairn_model::observation::{CAPTURE_TIMES, FieldError, validate_name};
 use cairn_model::query_area::compute_search_region;
 use cairn_model::shape::Rasterizer;
 use cairn_model::value::KindSet;
 use cairn_store::Store;
 
 use super::Api;
-use super::extract::{JsonBody, Segment};
+use super::convert::convert_time;
+use super::extract::{JsonBody, Segment, check_depth};
 use super::problem::{ApiError, ApiResult};
 use super::target::{Target, parse_kinds};
 use crate::NodeError;
@@ -46,6 +47,7 @@ pub async fn put_intent(
     if let Some(probability) = intent.probability.filter(|probability| !(*probability > 0.0 && *probability <= 1.0)) {
         return Err(ApiError::for_field("probability", probability, "expected a number above 0 and at most 1"));
     }
+    check_readable(&intent)?;
     let fleet = api.node.get_snapshot().fleet.clone();
     let kinds = parse_kinds(&fleet, intent.kinds.as_deref())?.map_or(KindSet::ALL, KindSet::from_iter);
     let (request, ids) = (intent.clone(), intent.ids.clone());
@@ -64,6 +66,21 @@ pub async fn put_intent(
     };
     api.node.declare_intent(declared).await?;
     Ok(Json(intent))
+}
+
+/// Refuses an intent that would make the list of intents unreadable for some client.
+fn check_readable(intent: &Intent) -> ApiResult<()> {
+    intent.geometry.iter().try_for_each(|geometry| check_depth("geometry", geometry))?;
+    intent.route.iter().try_for_each(|route| check_depth("route.geometry", &route.geometry))?;
+    let route_times = intent.route.iter().flat_map(|route| route.times.iter().flatten());
+    let mut times = [("expected_at", intent.expected_at)]
+        .into_iter()
+        .chain(intent.expires_at.map(|time| ("expires_at", time)))
+        .chain(route_times.map(|time| ("route.times", *time)));
+    match times.find(|(_, time)| *time < convert_time(*CAPTURE_TIMES.start())) {
+        Some((field, time)) => Err(ApiError::for_field(field, time, "it is before the year 1")),
+        None => Ok(()),
+    }
 }
 
 #[derive(Default)]

@@ -13,7 +13,7 @@ use super::archive::{
 };
 use super::area_filter::list_area;
 use super::convert::{build_feature, list_successor_ids};
-use super::cursor::{format_cursor, resolve_cursor};
+use super::cursor::{format_listing_cursor, resolve_cursor};
 use super::extract::Parameters;
 use super::matches::read_corrections;
 use super::problem::{ApiError, ApiResult};
@@ -49,7 +49,7 @@ pub async fn list_observations(api: Api, Parameters(parameters): Parameters<List
             Some(name) => list_area(store, &snapshot.fleet, name, filter, cursor, limit)?,
             None => store.list_observations(&filter, cursor, limit)?,
         };
-        let resume_cursor = format_cursor(store, page.next_cursor)?;
+        let resume_cursor = format_listing_cursor(store, page.next_cursor)?;
         let retracted = page.envelopes.iter().filter(|envelope| is_retracted(&snapshot.fleet, envelope));
         let ids = page.envelopes.iter().map(|envelope| envelope.id());
         let corrections = read_corrections(store, ids.clone(), now)?;

@@ -8,6 +8,7 @@ use cairn_model::geometry::{GeometryError, parse_outline};
 use cairn_model::grid::{Position, get_max_radius_m};
 use cairn_model::observation::{FieldError, Metadata, ObservationId, convert_importance, convert_radius};
 
+use super::extract::check_depth;
 use super::problem::{ApiError, ApiResult};
 use super::target::refuse_geometry;
 
@@ -39,6 +40,9 @@ pub fn build_metadata(
         outline,
         supersedes: parameters.supersedes.as_deref().map_or(Ok(Vec::new()), parse_ids)?,
     };
+    if let Ok(properties) = serde_json::from_str(&metadata.properties) {
+        check_depth("properties", &properties)?;
+    }
     if metadata.get_header_format() > fleet.header_format {
         let field = if metadata.outline.is_some() { "footprint" } else { "supersedes" };
         let detail = format!(

@@ -22,7 +22,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 
 use super::connections::ConnectionTable;
-use super::metering::{MeteredStream, meter_response};
+use super::metering::{MeteredStream, MeteredTlsStream, meter_response};
 use super::tls::ApiCertificate;
 use crate::NodeHandle;
 use crate::config::Config;
@@ -127,7 +127,7 @@ async fn serve_connection(
     stream.stream.set_nodelay(true)?;
     let connection = stream.connection.clone();
     let stream = match tls {
-        Some(acceptor) => Either::Left(timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??),
+        Some(acceptor) => Either::Left(MeteredTlsStream(timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??)),
         None => Either::Right(stream),
     };
     let router = TowerToHyperService::new(router);

@@ -307,7 +307,8 @@ impl IndexChange<'_> {
             "DELETE FROM epochs WHERE first_arrival <= (SELECT first_arrival FROM epochs ORDER BY 1 DESC LIMIT 1 OFFSET ?)",
             [MAX_EPOCH_COUNT - 1],
         )?;
-        self.execute("INSERT INTO epochs VALUES (?, ?)", [self.state.generation + 1, rand::random()])
+        // The row still has the generation that the disk had reached, so a cursor from beyond a rollback is not valid.
+        self.execute("INSERT INTO epochs SELECT generation + 1, ? FROM state", [rand::random::<i64>()])
     }
 
     /// All earlier holes must be synced before the commit.

@@ -165,3 +165,21 @@ fn the_listing_filters_and_pages_in_arrival_order() {
     assert_eq!(list_sequences(&store, &all(), &mut cursor), [0]);
     assert_eq!(store.list_observations(&all(), u64::MAX, usize::MAX).unwrap().envelopes, []);
 }
+
+#[test]
+fn a_cursor_is_invalid_after_a_rollback_to_before_it_within_its_epoch() {
+    let (disk, backup) = (Disk::new(SATELLITE), Disk::new(SATELLITE));
+    let store = disk.open_store();
+    let add_and_list = |sequence| {
+        receive_sample(&store, &Sample::new(sequence, 9)).unwrap();
+        store.list_observations(&Default::default(), 0, 10).unwrap().next_cursor
+    };
+    let earlier_cursor = add_and_list(0);
+    copy_directory(disk.path(), backup.path());
+    let (cursors, epoch) = ([earlier_cursor, add_and_list(1)], store.read_epoch().unwrap());
+    drop(store);
+    for (disk, expected) in [(disk, [true, true]), (backup, [true, false])] {
+        let store = disk.open_store();
+        assert_eq!(cursors.map(|cursor| store.is_cursor_valid(epoch, cursor).unwrap()), expected);
+    }
+}

@@ -54,7 +54,7 @@ fn format_observation(Observation { header, state, superseded_by }: &Observation
         ("kind", header.kind.clone()),
         ("position", format!("lat {}, lon {}, radius {} m", header.lat, header.lon, header.radius_m)),
         ("importance", header.importance.to_string()),
-        ("properties", serde_json::Value::from(header.properties.clone()).to_string()),
+        ("properties", header.properties.to_string()),
         ("payload", format!("{}, {}", format_bytes(header.size_bytes), header.media_type)),
         ("payload hash", header.payload_hash.clone()),
     ];

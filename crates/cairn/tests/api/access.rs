@@ -1,5 +1,6 @@
 //! Tokens, scopes and TLS.
 
+use std::io::{Read, Write};
 use std::time::{Duration, SystemTime};
 
 use cairn_client::{Client, ClientOptions, Error};
@@ -52,6 +53,33 @@ async fn tls_listener_needs_a_client_that_trusts_it() {
     assert!(matches!(get_status("http", own.cert.pem()).await, Err(Error::Transport(_))));
     assert!(matches!(get_status("https", other.cert.pem()).await, Err(Error::Transport(_))));
     assert_eq!(get_status("https", own.cert.pem()).await.unwrap().node, "local");
+}
+
+#[tokio::test]
+async fn a_watch_ends_when_its_client_closes_its_tls_connection() {
+    let directory = tempfile::tempdir().unwrap();
+    let own = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    let files = TlsFiles { certificate: directory.path().join("api.crt"), key: directory.path().join("api.key") };
+    std::fs::write(&files.certificate, own.cert.pem()).unwrap();
+    std::fs::write(&files.key, own.signing_key.serialize_pem()).unwrap();
+    let node = TestNode::start_with(Role::Robot, |config| config.api.tls = Some(files));
+    // The first client installs the TLS provider.
+    node.build_client(Scope::Read);
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(own.cert.der().clone()).unwrap();
+    let provider = rustls::crypto::CryptoProvider::get_default().unwrap().clone();
+    let builder = rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions().unwrap();
+    let config = builder.with_root_certificates(roots).with_no_client_auth();
+    let session = rustls::ClientConnection::new(config.into(), node.address.ip().into()).unwrap();
+    let mut stream = rustls::StreamOwned::new(session, std::net::TcpStream::connect(node.address).unwrap());
+    let (body, token) = (r#"{"area": "valley", "timeout_s": 50}"#, node.get_token(Scope::Read));
+    let head = format!("POST /v1/watch HTTP/1.1\r\nAuthorization: Bearer {token}\r\nContent-Length: {}", body.len());
+    stream.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).unwrap();
+    std::thread::sleep(Duration::from_millis(300));
+    stream.conn.send_close_notify();
+    stream.flush().unwrap();
+    stream.sock.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+    stream.read_exact(&mut [0; 12]).expect("the watch responds before its timeout");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use cairn_client::{Client, ClientOptions, Error, PutResponse};
+use cairn_client::{Client, ClientOptions, Error, PutResponse, WatchRequest};
 use cairn_node::config::Scope;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -99,4 +99,66 @@ async fn frozen_node_times_out() {
     let (socket, client) = reserve_address("token", options);
     let _listener = socket.listen(2).unwrap();
     assert!(matches!(client.get_status().await, Err(Error::Timeout(_))));
+}
+
+#[tokio::test]
+async fn a_watch_without_a_cursor_keeps_its_start_through_a_retry() {
+    let node = TestNode::start_robot();
+    let (socket, client) = reserve_address(node.get_token(Scope::Read), ClientOptions::default());
+    let listener = socket.listen(1).unwrap();
+    let relay = async {
+        let (mut downstream, _) = listener.accept().await.unwrap();
+        let mut upstream = TcpStream::connect(node.address).await.unwrap();
+        // Forwards until a request has had no response for a second.
+        let (mut request, mut response) = ([0; 4096], [0; 4096]);
+        let mut is_waiting = false;
+        loop {
+            tokio::select! {
+                length = downstream.read(&mut request) => {
+                    upstream.write_all(&request[..length.unwrap()]).await.unwrap();
+                    is_waiting = !String::from_utf8_lossy(&request).contains(r#""timeout_s":0.0"#);
+                    request.fill(0);
+                }
+                length = upstream.read(&mut response) => downstream.write_all(&response[..length.unwrap()]).await.unwrap(),
+                () = tokio::time::sleep(Duration::from_secs(1)), if is_waiting => break,
+            }
+        }
+        let writer = node.build_client(Scope::Write);
+        writer.put_observation(&build_parameters("hole", 0), "text/plain", "x").await.unwrap();
+        drop((downstream, upstream));
+        let (mut downstream, _) = listener.accept().await.unwrap();
+        tokio::io::copy_bidirectional(&mut downstream, &mut TcpStream::connect(node.address).await.unwrap()).await
+    };
+    let request = WatchRequest { area: Some("valley".into()), timeout_s: Some(10.0), ..WatchRequest::default() };
+    tokio::select! {
+        result = relay => panic!("the relay has ended with {result:?}"),
+        changes = client.watch_area(&request) => assert_eq!(changes.unwrap().features.len(), 1),
+    }
+}
+
+/// The relay stands for socket buffers that take a whole upload at once, and then drain slowly.
+#[tokio::test]
+async fn buffered_upload_may_take_longer_than_the_timeout_while_the_node_responds() {
+    const SIZE_BYTES: usize = 3_000_000;
+    let node = TestNode::start_robot();
+    let timeout = Duration::from_secs(4);
+    let options = ClientOptions { retry_count: 0, timeout, ..ClientOptions::default() };
+    let (socket, client) = reserve_address(node.get_token(Scope::Write), options);
+    let (listener, node_address) = (socket.listen(4).unwrap(), node.address);
+    tokio::spawn(async move {
+        for (buffered_bytes, delay) in
+            [(SIZE_BYTES, timeout * 3 / 2)].into_iter().chain(std::iter::repeat((0, Duration::ZERO)))
+        {
+            let (mut downstream, _) = listener.accept().await.unwrap();
+            tokio::spawn(async move {
+                let mut buffer = vec![0; buffered_bytes];
+                downstream.read_exact(&mut buffer).await?;
+                tokio::time::sleep(delay).await;
+                let mut upstream = TcpStream::connect(node_address).await?;
+                upstream.write_all(&buffer).await?;
+                tokio::io::copy_bidirectional(&mut downstream, &mut upstream).await
+            });
+        }
+    });
+    client.put_observation(&build_parameters("scan", 0), "text/plain", vec![0; SIZE_BYTES]).await.unwrap();
 }

@@ -6,18 +6,45 @@ use anyhow::{Context, Result, ensure};
 use cairn_model::Timestamp;
 use cairn_model::geometry::{MAX_VERTEX_COUNT, crosses_antimeridian};
 use cairn_model::grid::Position;
-use geo::{BoundingRect, Coord, CoordsIter, Geometry, Intersects, MapCoords, Point};
+use geo::{BoundingRect, Contains, Coord, CoordsIter, Geometry, Intersects, LineString, Point, Polygon, Rect};
 use serde::Deserialize;
 use serde_json::Value;
 
 use crate::api::archive::{convert_bbox, parse_interval};
 
+/// Each turn of a path around the globe adds one test for each item.
+const MAX_TURN_COUNT: f64 = 16.0;
+
 /// Any GeoJSON geometry. As in `/v1/query`, an edge that spans over 180 degrees of longitude crosses the antimeridian.
 #[derive(Default)]
 pub struct SearchGeometry {
-    plain_parts: Vec<Geometry>,
-    /// With longitudes from 0 to 360.
-    crossing_parts: Vec<Geometry>,
+    parts: Vec<Part>,
+    is_crossing: bool,
+}
+
+/// A figure without holes, and its holes. Each has its own longitudes, which continue across the antimeridian.
+struct Part {
+    outer: Figure,
+    holes: Vec<Figure>,
+}
+
+struct Figure {
+    geometry: Geometry,
+    bounds: Rect,
+}
+
+impl Figure {
+    fn new(geometry: impl Into<Geometry>) -> Result<Self> {
+        let geometry = geometry.into();
+        Ok(Self { bounds: geometry.bounding_rect().context("a part of the geometry is empty")?, geometry })
+    }
+
+    /// Returns the point of `position`, and those whole turns away, within the longitudes of the figure.
+    fn iter_points(&self, position: Position) -> impl Iterator<Item = Point> {
+        let count_turns = |bound: Coord| (bound.x - position.lon()) / 360.0;
+        let turns = count_turns(self.bounds.min()).ceil() as i32..=count_turns(self.bounds.max()).floor() as i32;
+        turns.map(move |turn| Point::new(position.lon() + 360.0 * f64::from(turn), position.lat()))
+    }
 }
 
 impl SearchGeometry {
@@ -31,34 +58,63 @@ impl SearchGeometry {
         let bounds = geometry.bounding_rect().context("the geometry is empty")?;
         let mut corners = convert_bbox(&[bounds.min().x, bounds.min().y, bounds.max().x, bounds.max().y])?;
         let mut search_geometry = Self::default();
-        search_geometry.add_parts(geometry);
-        if !search_geometry.crossing_parts.is_empty() {
+        search_geometry.add_parts(geometry)?;
+        if search_geometry.is_crossing {
             corners = convert_bbox(&[-180.0, bounds.min().y, 180.0, bounds.max().y])?;
         }
         Ok((search_geometry, corners))
     }
 
-    fn add_parts(&mut self, geometry: Geometry) {
-        let is_crossing = match geometry {
-            Geometry::GeometryCollection(parts) => return parts.into_iter().for_each(|part| self.add_parts(part)),
-            Geometry::MultiPolygon(parts) => return parts.into_iter().for_each(|part| self.add_parts(part.into())),
-            Geometry::MultiLineString(parts) => return parts.into_iter().for_each(|part| self.add_parts(part.into())),
-            Geometry::Polygon(ref polygon) => crosses_antimeridian(polygon.exterior()),
-            Geometry::LineString(ref line) => crosses_antimeridian(line),
-            _ => false,
+    fn add_parts(&mut self, geometry: Geometry) -> Result<()> {
+        let part = match geometry {
+            Geometry::GeometryCollection(parts) => return parts.into_iter().try_for_each(|part| self.add_parts(part)),
+            Geometry::MultiPolygon(parts) => return parts.into_iter().try_for_each(|part| self.add_parts(part.into())),
+            Geometry::MultiLineString(parts) => {
+                return parts.into_iter().try_for_each(|part| self.add_parts(part.into()));
+            }
+            Geometry::Polygon(polygon) => {
+                let (exterior, interiors) = polygon.into_inner();
+                let holes = interiors.into_iter().map(|ring| self.fill_ring(ring)).collect::<Result<_>>()?;
+                Part { outer: self.fill_ring(exterior)?, holes }
+            }
+            Geometry::LineString(line) => Part { outer: Figure::new(self.unwrap_path(line)?)?, holes: Vec::new() },
+            points => Part { outer: Figure::new(points)?, holes: Vec::new() },
         };
-        if is_crossing {
-            self.crossing_parts.push(geometry.map_coords(|Coord { x, y }| Coord { x: x.rem_euclid(360.0), y }));
-        } else {
-            self.plain_parts.push(geometry);
+        self.parts.push(part);
+        Ok(())
+    }
+
+    fn fill_ring(&mut self, ring: LineString) -> Result<Figure> {
+        let ring = self.unwrap_path(ring)?;
+        ensure!(ring.is_closed(), "a ring encircles a pole, which is not supported; use bbox");
+        Figure::new(Polygon::new(ring, Vec::new()))
+    }
+
+    fn unwrap_path(&mut self, mut path: LineString) -> Result<LineString> {
+        if !crosses_antimeridian(&path) {
+            return Ok(path);
         }
+        self.is_crossing = true;
+        let mut previous_x = path[0].x;
+        for vertex in path.coords_mut() {
+            let difference = previous_x - vertex.x;
+            // An edge of exactly 180 degrees does not cross.
+            let turn_count = (difference.abs() / 360.0 - 0.5).ceil().copysign(difference);
+            vertex.x += 360.0 * turn_count;
+            ensure!(
+                turn_count.abs() <= MAX_TURN_COUNT,
+                "a path goes around the globe more than {MAX_TURN_COUNT} times"
+            );
+            previous_x = vertex.x;
+        }
+        Ok(path)
     }
 
     pub fn contains_position(&self, position: Position) -> bool {
-        let has_point =
-            |parts: &[Geometry], lon| parts.iter().any(|part| part.intersects(&Point::new(lon, position.lat())));
-        has_point(&self.plain_parts, position.lon())
-            || has_point(&self.crossing_parts, position.lon().rem_euclid(360.0))
+        let is_inside = |hole: &Figure| hole.iter_points(position).any(|point| hole.geometry.contains(&point));
+        self.parts.iter().any(|Part { outer, holes }| {
+            outer.iter_points(position).any(|point| outer.geometry.intersects(&point)) && !holes.iter().any(is_inside)
+        })
     }
 }
 

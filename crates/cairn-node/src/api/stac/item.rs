@@ -5,7 +5,6 @@ use cairn_model::envelope::Envelope;
 use cairn_model::fleet::Fleet;
 use cairn_store::StoredCorrection;
 use serde::Serialize;
-use serde_json::{Map, Value};
 
 use super::{GEOJSON, JSON, Link, Origin, STAC_VERSION, format_collection_path};
 use crate::api::archive::is_retracted;
@@ -42,7 +41,7 @@ struct Properties {
     #[serde(rename = "cairn:retracted")]
     retracted: bool,
     #[serde(rename = "cairn:properties")]
-    properties: Map<String, Value>,
+    properties: cairn_client::Properties,
     #[serde(rename = "cairn:footprint", skip_serializing_if = "Option::is_none")]
     footprint: Option<Footprint>,
     #[serde(rename = "cairn:width_m", skip_serializing_if = "Option::is_none")]

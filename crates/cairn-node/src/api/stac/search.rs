@@ -20,6 +20,7 @@ use crate::api::archive::{
     DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE, check_caught_up, convert_bbox, is_page_partial, parse_numbers, parse_parameter,
     refuse_partial_listing,
 };
+use crate::api::cursor::{format_listing_cursor, resolve_cursor};
 use crate::api::extract::{JsonBody, Parameters, Segment};
 use crate::api::matches::read_corrections;
 use crate::api::observations::build_not_held_error;
@@ -37,7 +38,7 @@ pub struct Search {
     intersects: Option<Value>,
     datetime: Option<String>,
     limit: Option<usize>,
-    cursor: Option<u64>,
+    cursor: Option<String>,
 }
 
 #[derive(Clone, Deserialize, Serialize, IntoParams)]
@@ -57,7 +58,7 @@ pub struct SearchParameters {
     /// The page size. Default 1,000; more than 10,000 counts as 10,000.
     limit: Option<usize>,
     /// Set by the `next` link.
-    cursor: Option<u64>,
+    cursor: Option<String>,
 }
 
 impl SearchParameters {
@@ -74,7 +75,7 @@ impl SearchParameters {
         })
     }
 
-    fn build_link(&self, origin: &Origin, rel: &'static str, uri: &Uri, cursor: Option<u64>) -> Link {
+    fn build_link(&self, origin: &Origin, rel: &'static str, uri: &Uri, cursor: Option<String>) -> Link {
         let query = serde_urlencoded::to_string(Self { cursor, ..self.clone() }).expect("the parameters are scalars");
         origin.build_link(rel, GEOJSON, format!("{}?{query}", uri.path()).trim_end_matches('?'))
     }
@@ -111,9 +112,11 @@ pub async fn search_by_get(
 pub async fn search_by_post(api: Api, origin: Origin, JsonBody(search): JsonBody<Search>) -> ApiResult<Response> {
     let mut body = serde_json::json!(search);
     body.as_object_mut().expect("a search is an object").retain(|_, value| !value.is_null());
-    let build_link = move |origin: &Origin, rel, cursor: Option<u64>| {
+    let build_link = move |origin: &Origin, rel, cursor: Option<String>| {
         let mut body = body.clone();
-        body["cursor"] = cursor.unwrap_or(0).into();
+        if let Some(cursor) = cursor {
+            body["cursor"] = cursor.into();
+        }
         Link { method: Some("POST"), body: Some(body), ..origin.build_link(rel, GEOJSON, "/stac/search") }
     };
     run_search(api, origin, search, Vec::new(), build_link).await
@@ -163,9 +166,9 @@ async fn run_search(
     origin: Origin,
     search: Search,
     mut links: Vec<Link>,
-    build_link: impl Fn(&Origin, &'static str, Option<u64>) -> Link + Send + 'static,
+    build_link: impl Fn(&Origin, &'static str, Option<String>) -> Link + Send + 'static,
 ) -> ApiResult<Response> {
-    let (snapshot, cursor) = (api.node.get_snapshot(), search.cursor);
+    let (snapshot, cursor) = (api.node.get_snapshot(), search.cursor.clone());
     let limit = match search.limit {
         Some(0) => return Err(ApiError::for_field("limit", 0, "expected at least 1")),
         limit => limit.unwrap_or(DEFAULT_PAGE_SIZE).min(MAX_PAGE_SIZE),
@@ -174,7 +177,8 @@ async fn run_search(
     check_caught_up(&snapshot)?;
     let now = api.node.now();
     let read_page = move |store: &Store| {
-        let page = selection.read_page(store, cursor.unwrap_or(0), limit)?;
+        let start = cursor.as_ref().map_or(Ok(0), |text| resolve_cursor(store, text))?;
+        let page = selection.read_page(store, start, limit)?;
         let corrections = read_corrections(store, page.envelopes.iter().map(Envelope::id), now)?;
         let features: Vec<_> = page
             .envelopes
@@ -182,7 +186,9 @@ async fn run_search(
             .map(|envelope| build_item(&origin, &snapshot.fleet, envelope, &corrections))
             .collect();
         links.extend([origin.build_root_link(), build_link(&origin, "self", cursor)]);
-        links.extend(page.has_more.then(|| build_link(&origin, "next", Some(page.next_cursor))));
+        if page.has_more {
+            links.push(build_link(&origin, "next", Some(format_listing_cursor(store, page.next_cursor)?)));
+        }
         let (r#type, item_count) = (GeoJsonType::FeatureCollection, features.len());
         Ok(encode_geojson(ItemCollection { r#type, item_count, features, links }))
     };
