@@ -11,6 +11,7 @@ It is not `manifest.records` itself, which copying the bundle again would replac
 
 **Not fixed.** The file does not help if the bundle is read-only or restored too, or if the peers were enrolled while the node was down. The operator must then copy `manifest.records` to it.
 A robot without its peers' addresses has no other way. A station could take pages from an unlisted peer that dials it, but that would open links to certificates that no manifest lists.
+`station_with_a_new_disk_and_the_bundle_of_its_enrolment_learns_of_later_peers` is marked as expected to fail.
 
 **Test.** `station_with_a_new_disk_recovers_from_peers_that_were_enrolled_after_it` in `cairn/tests/operator/restarts.rs`.
 

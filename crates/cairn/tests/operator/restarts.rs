@@ -66,3 +66,19 @@ fn start_releases_nothing_on_the_receipt_of_a_station_that_was_revoked_since_the
     let status = workspace.request_json("rover", "status");
     assert_eq!((&status["counters"]["released_count"], &status["backlog"]["count"]), (&0.into(), &1.into()));
 }
+
+#[test]
+#[should_panic(expected = "north has not learned of its peers")]
+fn station_with_a_new_disk_and_the_bundle_of_its_enrolment_learns_of_later_peers() {
+    let workspace = Workspace::new();
+    let [north, _south, _rover] = start_fleet(&workspace);
+    workspace.wait_until("north", "status", |_| workspace.0.path().join("north/received.records").exists());
+    drop(north);
+    fs::remove_file(workspace.0.path().join("north/received.records")).unwrap();
+    replace_disk(&workspace, "north");
+    let _north = workspace.start_node("north");
+    // The robot dials it during their permanent contact.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    let node_count = workspace.request_json("north", "status --fleet")["nodes"].as_array().unwrap().len();
+    assert_eq!(node_count, 3, "north has not learned of its peers");
+}
