@@ -116,3 +116,19 @@ async fn handshake_does_not_jam_a_link_at_a_hundredth_of_its_published_rate() {
     };
     tokio::join!(upload(false), upload(true));
 }
+
+/// A known issue. The link carries 12 KB in 20 s, which the handshake and the first payload byte should fit.
+#[tokio::test]
+#[should_panic(expected = "no payload within 20 s")]
+async fn payload_flows_on_a_link_at_4800_bps_that_is_published_at_2_mbps() {
+    let mut network = Network::create(&NODES[..4], &[build_contact(ROBOT, SATELLITE, 0..DAY_S)], 1.0);
+    for (sender, receiver) in [(ROBOT, SATELLITE), (SATELLITE, ROBOT)] {
+        network.emulator.override_link(sender, receiver, |link| link.rate_factor = 0.0024);
+    }
+    let [robot, _satellite] = start_pair(&network);
+    put_observation(robot.handle(), 1, 1000).await.unwrap();
+    network.start_clock(&[]);
+    tokio::time::sleep(std::time::Duration::from_secs(20)).await;
+    let first_payload = cairn_node::event_log::NodeEvent::FirstPayloadReceived { peer: ROBOT };
+    assert!(network.read_events(SATELLITE).iter().any(|(_, event)| *event == first_payload), "no payload within 20 s");
+}
