@@ -1,5 +1,7 @@
 //! A station's summaries, receipts and admissions under a large backlog.
 
+mod header_quota;
+
 use std::sync::Arc;
 
 use cairn_model::item::Item;

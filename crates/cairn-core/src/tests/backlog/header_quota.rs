@@ -1,0 +1,44 @@
+//! Headers and payloads share a robot's quota.
+
+use std::sync::Arc;
+
+use cairn_model::header_block::{BlockKey, HeaderBlock, HeaderEntry};
+use cairn_model::header_storage::WrittenHeaders;
+use cairn_model::storage::{RestoredState, StorageClass, get_allocated_bytes, get_capacity_bytes};
+
+use crate::Node;
+use crate::config::NodeConfig;
+use crate::driver::{Action, Event};
+use crate::tests::harness::*;
+
+#[test]
+#[should_panic(expected = "headers displaced no payload")]
+fn headers_displace_the_cache_of_a_full_robot() {
+    let mut robot = Harness::new(SECOND_ROBOT);
+    robot.config = NodeConfig { storage_bytes: 20_000_000, ..robot.config };
+    robot.node = Node::new(robot.config.clone(), RestoredState::default(), START);
+    let full_count = (get_capacity_bytes(robot.config.storage_bytes) / get_allocated_bytes(SIZE_BYTES)) as u32;
+    (1..full_count).for_each(|sequence| robot.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(STATION)));
+    // The last payload's header starts a write, whose result also has the headers that a peer has sent meanwhile.
+    let (item, class, mut actions) = (create_item(0), StorageClass::Cache, Vec::new());
+    let stored = Event::Stored { item, range: 0..SIZE_BYTES, is_complete: true, class, sender: Some(STATION) };
+    robot.node.handle_event(robot.now, stored);
+    robot.now += 10_000;
+    robot.node.handle_event(robot.now, Event::Tick);
+    robot.node.poll_actions(robot.now, &mut actions);
+    let id =
+        actions.iter().find_map(|action| if let Action::WriteHeaders { id, .. } = action { Some(*id) } else { None });
+    let create_block = |index: u32| {
+        let (sample, mut block) = (Sample::new(1024 + 64 * index, 1), HeaderBlock::default());
+        block.insert_entry(&HeaderEntry::from_envelope(&sample.envelope, &robot.config.fleet).expect("a known kind"));
+        (BlockKey::from_alias(sample.alias()), Arc::new(HeaderBlock { encoded_bytes: 64_000, ..block }))
+    };
+    let result = Some(WrittenHeaders { blocks: (0..12).map(create_block).collect(), ..WrittenHeaders::default() });
+    robot.pass_event(Event::HeadersWritten { id: id.expect("a write of headers"), result });
+    (0..60).for_each(|_| robot.advance_clock(1000));
+    let evicted_count = robot.node.get_status().counters.evicted_count;
+    // The next payload shows that the headers exceed the quota.
+    robot.store_range(0, 0..SIZE_BYTES, class, Some(STATION));
+    assert!(robot.node.get_status().counters.evicted_count > 0, "the headers fit in the quota");
+    assert!(evicted_count > 0, "headers displaced no payload");
+}
