@@ -24,6 +24,9 @@ const BLOCK_BYTES: u64 = 1 << 20;
 const BLOCK_ROW_COUNT: usize = 1 << 14;
 /// The number of blocks that are parsed or formatted in parallel.
 const BATCH_BLOCK_COUNT: usize = 32;
+const UNCLOSED_QUOTE: &str = "a quote is not closed in this row, so later rows would be read as part of its field";
+/// With fewer columns, the lines of a quoted text too easily look like rows.
+const MIN_CHECKED_COLUMN_COUNT: usize = 3;
 
 #[derive(Debug, thiserror::Error)]
 pub enum TableError {
@@ -191,6 +194,25 @@ fn create_csv_reader(bytes: &[u8], separator: u8) -> csv::Reader<&[u8]> {
     csv::ReaderBuilder::new().has_headers(false).flexible(true).delimiter(separator).from_reader(bytes)
 }
 
+/// Returns whether `record`, which the lenient parser has read from the bytes `row`, spans lines by mistake: a field with
+/// a line break is not properly quoted, or two stray quotes enclose lines that are all rows of `column_count` fields.
+fn has_unclosed_quote(row: &[u8], record: &csv::ByteRecord, separator: u8, column_count: usize) -> bool {
+    let has_line_break = |bytes: &[u8]| memchr::memchr2(b'\n', b'\r', bytes).is_some();
+    if !has_line_break(record.as_slice()) {
+        return false;
+    }
+    let text = String::from_utf8_lossy(row);
+    let is_quoted = |field: &[u8]| {
+        // Padding after the closing quote becomes part of the field.
+        let field = String::from_utf8_lossy(field).replace('"', "\"\"");
+        [&*field, field.trim_end_matches([' ', '\t'])].iter().any(|field| text.contains(&format!("\"{field}\"")))
+    };
+    let mut lines = text.split(['\n', '\r']).filter(|line| !line.is_empty());
+    record.iter().any(|field| has_line_break(field) && !is_quoted(field))
+        || (column_count >= MIN_CHECKED_COLUMN_COUNT
+            && lines.all(|line| line.split(char::from(separator)).count() == column_count))
+}
+
 /// What the header row says about the data rows.
 struct Layout<'a, const N: usize> {
     path: &'a Path,
@@ -207,6 +229,7 @@ impl<const N: usize> Layout<'_, N> {
         let (mut reader, mut record) = (create_csv_reader(&block.bytes, self.separator), csv::StringRecord::new());
         let mut rows = Vec::new();
         loop {
+            let start = reader.position().byte() as usize;
             let result = reader.read_record(&mut record);
             // The position at the start of a record would precede any empty lines that the parser skipped.
             let is_past_newline = block.bytes[..reader.position().byte() as usize].ends_with(b"\n");
@@ -216,6 +239,12 @@ impl<const N: usize> Layout<'_, N> {
                 Ok(true) => {}
                 Ok(false) => return Ok(rows),
                 Err(_) => return reject("the text is not UTF-8; save the file as CSV UTF-8".to_owned()),
+            }
+            let row = &block.bytes[start..reader.position().byte() as usize];
+            if has_unclosed_quote(row, record.as_byte_record(), self.separator, self.header.len()) {
+                let line =
+                    block.first_line + count_lines(&block.bytes[..start + row.len() - row.trim_ascii_start().len()]);
+                return Err(TableError::Content { path: self.path.to_owned(), line, message: UNCLOSED_QUOTE.into() });
             }
             if record.iter().all(|text| text.trim().is_empty()) {
                 continue;
@@ -258,7 +287,7 @@ fn open_table<'a, const N: usize>(path: &'a Path, columns: [&'a str; N]) -> Resu
         missing.map(|index| first_names[index]).collect()
     };
     let mut header = csv::ByteRecord::new();
-    let (mut names, mut separator, mut header_end) = (Vec::new(), b',', 0);
+    let (mut names, mut separator, mut header_start, mut header_end) = (Vec::new(), b',', 0, 0);
     for candidate_separator in SEPARATORS {
         let (mut reader, mut record) = (create_csv_reader(&head, candidate_separator), csv::ByteRecord::new());
         while reader.position().line() <= MAX_TITLE_LINE_COUNT && reader.read_byte_record(&mut record).unwrap_or(false)
@@ -267,6 +296,7 @@ fn open_table<'a, const N: usize>(path: &'a Path, columns: [&'a str; N]) -> Resu
             if list_missing(&candidate_names).len() < list_missing(&names).len() {
                 (names, separator) = (candidate_names, candidate_separator);
                 header.clone_from(&record);
+                header_start = record.position().map_or(0, |position| position.byte() as usize);
                 header_end = reader.position().byte() as usize;
             }
         }
@@ -279,6 +309,11 @@ fn open_table<'a, const N: usize>(path: &'a Path, columns: [&'a str; N]) -> Resu
     }
     if !missing.is_empty() {
         return reject(format!("the header row lacks {missing}; expected the columns {required}"));
+    }
+    let header_row = head[header_start..header_end].trim_ascii_start();
+    if has_unclosed_quote(header_row, &header, separator, header.len()) {
+        let line = 1 + count_lines(&head[..header_end - header_row.len()]);
+        return Err(TableError::Content { path: path.to_owned(), line, message: UNCLOSED_QUOTE.into() });
     }
     let indexes: [_; N] = std::array::from_fn(|index| find_column(&names, index));
     let is_repeated = |index: usize| names.iter().filter(|name| **name == names[index]).count() > 1;

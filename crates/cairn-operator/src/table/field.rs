@@ -8,6 +8,8 @@ use std::path::Path;
 use super::{Result, TableError, normalize_name};
 
 const MAX_QUOTED_CHARACTER_COUNT: usize = 80;
+const UNICODE_MINUS: char = '\u{2212}';
+const GROUP_MARKS: [char; 7] = [',', '.', ' ', '\'', '\u{2019}', '\u{a0}', '\u{202f}'];
 /// A spreadsheet evaluates text that starts with one of these, unless an apostrophe precedes it.
 const FORMULA_PREFIXES: [char; 4] = ['=', '+', '-', '@'];
 
@@ -65,11 +67,10 @@ impl<'a> Field<'a> {
 
     /// Parses a finite number, with a decimal point or comma, and digit groups where they are unambiguous.
     pub fn parse_number_in(self, range: RangeInclusive<f64>) -> Result<f64> {
-        let number = self
-            .text
-            .parse()
-            .ok()
-            .or_else(|| [',', '.'].into_iter().find_map(|mark| parse_localized_number(self.text, mark)));
+        let number = self.text.parse().ok().or_else(|| {
+            let text = self.text.replace(UNICODE_MINUS, "-");
+            text.parse().ok().or_else(|| [',', '.'].into_iter().find_map(|mark| parse_localized_number(&text, mark)))
+        });
         let number = number.filter(|number| number.is_finite()).ok_or_else(|| self.reject("is not a finite number"))?;
         // Spreadsheets separate fields with semicolons in the locales that group digits with points.
         let group_mark = if self.separator == b';' { '.' } else { ',' };
@@ -118,7 +119,7 @@ impl<'a> Field<'a> {
 
     /// Returns whether `mark` could be a decimal mark as well as a group separator, as in `12,500`.
     fn has_ambiguous_mark(self, mark: char) -> bool {
-        self.text.trim_start_matches(['-', '+']).split_once(mark).is_some_and(|(whole, fraction)| {
+        self.text.trim_start_matches(['-', '+', UNICODE_MINUS]).split_once(mark).is_some_and(|(whole, fraction)| {
             let has_only_digits = whole.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit());
             has_only_digits && (1..=3).contains(&whole.len()) && !whole.starts_with('0') && fraction.len() == 3
         })
@@ -131,9 +132,10 @@ impl<'a> Field<'a> {
 }
 
 fn parse_localized_number(text: &str, decimal_mark: char) -> Option<f64> {
-    let text = text.replace('\u{2212}', "-");
-    let (whole, fraction) = text.split_once(decimal_mark).unwrap_or((&text, ""));
-    let groups: Vec<_> = whole.split([',', '.', ' ', '\'', '\u{2019}', '\u{a0}', '\u{202f}']).collect();
+    let (whole, fraction) = text.split_once(decimal_mark).unwrap_or((text, ""));
+    // A number has one kind of group mark, so the point of `1 110.125` is none.
+    let group_mark = whole.chars().find(|character| GROUP_MARKS.contains(character));
+    let groups: Vec<_> = whole.split(|character| Some(character) == group_mark).collect();
     let has_valid_groups = groups[1..].iter().all(|group| group.len() == 3);
     has_valid_groups.then(|| format!("{}.{fraction}", groups.concat()).parse().ok()).flatten()
 }

@@ -51,6 +51,44 @@ fn ambiguous_and_malformed_rows_are_rejected_with_their_line() {
 }
 
 #[test]
+fn a_quote_that_would_swallow_rows_is_rejected_with_its_line() {
+    let parse_notes = |notes: [&str; 4], newline: &str| {
+        let rows = notes[1..].iter().map(|note| format!("a,1,2,{note}{newline}"));
+        parse_table(format!("name,time_s,size_bytes,{}{newline}{}", notes[0], String::from_iter(rows)))
+    };
+    for newline in ["\n", "\r\n"] {
+        for (notes, line) in [
+            (["note", "", "\"low pass", ""], 3),
+            (["note", "\"low pass", "", "\"high pass"], 2),
+            (["note", "\"low pass", "\"closed\"", ""], 2),
+            (["note", "\"low pass", "", "dish of 12\""], 2),
+            (["note", "rain", "\"", "\""], 3),
+            (["\"note", "", "", ""], 1),
+        ] {
+            assert_error(parse_notes(notes, newline), &format!("line {line}: a quote is not closed in this row"));
+        }
+        let notes = ["\"long\nnote\"", "dish of 12\"", "\"low\" pass", "\"wet,\n\"\"soft\"\", flat\" "];
+        assert_eq!(parse_notes(notes, newline).unwrap().len(), 3);
+    }
+}
+
+#[test]
+fn three_decimals_after_a_digit_group_or_a_unicode_minus_stay_decimals() {
+    for (text, expected) in [
+        ("1 110.125", 1110.125),
+        ("1'110.125", 1110.125),
+        ("1\u{a0}110,125", 1110.125),
+        ("1.110,125", 1110.125),
+        ("1 110 125", 1_110_125.0),
+        ("\u{2212}150.375", -150.375),
+    ] {
+        assert_eq!(parse_table(format!("name,time_s,size_bytes\na,\"{text}\",1")).unwrap()[0].1, expected, "{text}");
+    }
+    assert_error(parse_table("name,time_s,size_bytes\na,\"\u{2212}150,375\",1"), "has either a decimal mark");
+    assert_error(parse_table("name;time_s;size_bytes\na;\u{2212}150.375;1"), "has either a decimal mark");
+}
+
+#[test]
 fn large_tables_keep_their_order_and_line_numbers_across_blocks() {
     let (directory, rows) = (tempfile::tempdir().unwrap(), (0..200_000).collect::<Vec<u64>>());
     for name in ["rows.csv", "rows.csv.gz"] {
