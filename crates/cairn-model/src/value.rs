@@ -64,6 +64,11 @@ impl GainRule {
     }
 }
 
+/// Sums of values over an area stay finite, also in single precision.
+pub const MAX_WEIGHT: f64 = 1e12;
+/// About 32,000 years, which stands for "never ages". Unlike infinity, it fits JSON and a count of milliseconds.
+const MAX_HALF_LIFE_S: f64 = 1e12;
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Kind {
     pub name: String,
@@ -78,9 +83,11 @@ pub struct Kind {
 
 impl Kind {
     /// Returns a kind with the defaults: distinct unless `name` is `terrain_scan`, and `max_age_s` of four half-lives.
+    /// It limits the numbers, which a manifest of an earlier release may have as infinity.
     pub fn new(name: impl Into<String>, weight: f64, half_life_s: f64) -> Self {
         let name = name.into();
         let is_distinct = name != DEFAULT_REDUNDANT_KIND;
+        let (weight, half_life_s) = (weight.min(MAX_WEIGHT), half_life_s.min(MAX_HALF_LIFE_S));
         Self { name, weight, half_life_s, is_distinct, max_age_s: DEFAULT_MAX_AGE_HALF_LIVES * half_life_s }
     }
 
@@ -89,7 +96,7 @@ impl Kind {
     pub fn with_overrides(self, is_distinct: Option<bool>, max_age_s: Option<f64>) -> Self {
         Self {
             is_distinct: is_distinct.unwrap_or(self.is_distinct),
-            max_age_s: max_age_s.unwrap_or(self.max_age_s),
+            max_age_s: max_age_s.unwrap_or(self.max_age_s).min(DEFAULT_MAX_AGE_HALF_LIVES * MAX_HALF_LIFE_S),
             ..self
         }
     }

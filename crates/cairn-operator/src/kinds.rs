@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use cairn_model::grid::Resolution;
 use cairn_model::observation::MAX_KIND_BYTES;
-use cairn_model::value::{Kind, MAX_KIND_COUNT, ValueModel};
+use cairn_model::value::{Kind, MAX_KIND_COUNT, MAX_WEIGHT, ValueModel};
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 
@@ -76,7 +76,10 @@ pub fn validate_kinds(kinds: IndexMap<String, KindTable>) -> Result<Vec<Kind>> {
     ensure!((1..=MAX_KIND_COUNT).contains(&kind_count), "kinds has {kind_count} tables, not 1 to {MAX_KIND_COUNT}");
     let parse_kind = |(name, KindTable { weight, half_life_s, distinct, max_age_s }): (String, _)| {
         ensure!((1..=MAX_KIND_BYTES).contains(&name.len()), "kind {name:?} is not 1 to {MAX_KIND_BYTES} bytes long");
-        ensure!(weight.is_finite() && weight >= 0.0, "weight {weight} of kind {name:?} is negative or not finite");
+        ensure!(
+            (0.0..=MAX_WEIGHT).contains(&weight),
+            "weight {weight:?} of kind {name:?} is not a number from 0 to {MAX_WEIGHT:e}"
+        );
         ensure!(half_life_s > 0.0, "half_life_s {half_life_s} of kind {name:?} is not a positive number");
         if let Some(max_age_s) = max_age_s {
             ensure!(max_age_s >= 0.0, "max_age_s {max_age_s} of kind {name:?} is not a non-negative number");
@@ -84,4 +87,18 @@ pub fn validate_kinds(kinds: IndexMap<String, KindTable>) -> Result<Vec<Kind>> {
         Ok(Kind::new(name, weight, half_life_s).with_overrides(distinct, max_age_s))
     };
     kinds.into_iter().map(parse_kind).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_kind_that_never_ages_has_numbers_that_json_can_hold() {
+        for keys in ["half_life_s = inf", "half_life_s = 1e308", "half_life_s = inf\nmax_age_s = inf"] {
+            let kinds = parse_kinds(&format!("[kinds.cliff]\nweight = 8\n{keys}")).unwrap();
+            assert!(kinds[0].half_life_s.is_finite() && kinds[0].max_age_s.is_finite(), "{keys}");
+            assert!(kinds[0].compute_value(1.0, 100.0 * 365.0 * 86_400.0) > 7.9, "{keys}");
+        }
+    }
 }

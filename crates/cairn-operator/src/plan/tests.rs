@@ -66,6 +66,8 @@ fn ion_combined_files_reset_references_and_open_ends() {
         "## begin ltpadmin\na widget 7\n## end ltpadmin\n## begin ionadmin \n1 1 ''\n{contacts}## end ionadmin"
     );
     check_import(&sections, &ION, &expected);
+    let options = ImportOptions { start: "2038-01-19T03:00:00Z".parse().ok(), ..ION };
+    check_import(contacts, &options, &["1 9 1 2 8 0 0", "20 847 1 2 8 0 0"]);
     check_import(&format!("{contacts}a span 1 32 'udplso x'\na scheme ipn 'ipnfw' 'ipnadminep'"), &ION, &expected);
 }
 

@@ -83,6 +83,7 @@ fn misspelled_keys_and_columns_are_refused() {
     for (content, expected) in [
         (format!("{kind}max_age = 5"), "key \"max_age\" of kind \"ice\" is unknown"),
         (format!("{kind}[kind.snow]"), "key \"kind\" is unknown"),
+        (kind.replace("weight = 1", "weight = 1e308"), "weight 1e308 of kind \"ice\" is not a number from 0 to 1e12"),
     ] {
         workspace.write_file("kinds.toml", content);
         workspace.assert_refused("fleet update --kinds kinds.toml", expected);
