@@ -4,9 +4,13 @@
 //! wrong bucket from an archive that has lost objects: a pack counts as missing only while the claim is readable. If
 //! the claim itself is missing or unreadable, a pack that the index lists takes that role.
 
-use cairn_store::{ArchiveBinding, Store, StoreError};
+use std::path::PathBuf;
+
+use cairn_store::{ArchiveBinding, ArchiveState, Store, StoreError};
+use rustix::fs::Access;
 use serde::{Deserialize, Serialize};
 
+use crate::binding::read_bindings;
 use crate::bucket::{Bucket, BucketError};
 use crate::location::Location;
 use crate::objects::{PACK_DIRECTORY, format_pack_name, parse_pack_name};
@@ -188,6 +192,37 @@ pub fn connect_location(
         bucket.visit_objects(&format!("{PACK_DIRECTORY}/00"), |_| false)?;
     }
     Ok(connection)
+}
+
+/// Makes the checks of a start that need no write and no open store. `binding_directories` are those of the station's
+/// settings. A location that the station has used before passes without a request, because it never prevents a start.
+pub fn check_location(
+    bucket: &Bucket,
+    owner: &Owner,
+    state: &ArchiveState,
+    binding_directories: &[PathBuf],
+) -> Result<(), ClaimError> {
+    let bindings = Vec::from_iter(state.binding.iter().cloned().chain(read_bindings(binding_directories)));
+    let binding = bindings.first();
+    if binding.is_some_and(|binding| binding.location == bucket.get_location().to_string())
+        || find_bound_claim(bucket, owner, &bindings).is_some()
+    {
+        return Ok(());
+    }
+    let expected_id = binding.filter(|_| state.packed_count > 0).and_then(|binding| binding.claim_id.as_ref());
+    let is_own_archive = match (read_claim(bucket)?, expected_id) {
+        (Some(claim), id) => check_claim(&claim, owner).map(|()| id.is_none_or(|id| *id == claim.id))?,
+        (None, Some(_)) => count_packs(bucket, 1)? > 0,
+        (None, None) => check_unclaimed(bucket, false).map(|()| true)?,
+    };
+    if !is_own_archive {
+        return Err(describe_wrong_archive(binding));
+    }
+    if let (Location::Directory(path), None) = (bucket.get_location().clone(), expected_id) {
+        let access = bucket.run_blocking(move || Ok(rustix::fs::access(&path, Access::WRITE_OK)))?;
+        access.map_err(|error| ClaimError::Misconfigured(format!("the directory is not writable: {error}")))?;
+    }
+    Ok(())
 }
 
 /// Returns the connection to the location if that has the claim which one of `bindings` names for it.

@@ -25,7 +25,7 @@ mod worker;
 
 pub use archive::{Archive, ArchiveSettings};
 pub use bucket::{Bucket, BucketError};
-pub use claim::Owner;
+pub use claim::{ClaimError, Owner, check_location};
 pub use location::{Credentials, Location};
 pub use manifests::{ManifestFile, ManifestSearch, read_newest_manifest};
 pub use objects::{ListedPack, PackListing, list_packs, read_pack};

@@ -24,7 +24,14 @@ pub fn check_bundle(directory: &Path) -> Result<()> {
         StoreConfig::new(&config.data_directory, bundle.id, bundle.assembler.get_fleet(), config.storage_bytes);
     let index = IndexView::open_own(&store_config)?;
     let archive_state = index.as_ref().map(IndexView::read_archive_state).transpose()?;
-    config.check_archive(&store_config, &archive_state.unwrap_or_default())?;
+    let archive_state = archive_state.unwrap_or_default();
+    config.check_archive(&store_config, &archive_state)?;
+    #[cfg(feature = "archive")]
+    if let Some(warning) =
+        config.check_archive_location(blake3::hash(&bundle.credentials.ca_certificate), &archive_state)?
+    {
+        println!("warning: {warning}");
+    }
     if let Some(index) = index {
         let migration = index.estimate_migration(&store_config)?;
         print_retraction_changes(&mut bundle, &index)?;

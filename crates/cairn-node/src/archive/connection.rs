@@ -7,9 +7,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use arc_swap::ArcSwap;
 use cairn_archive::{
-    Archive, ArchiveControl, ArchiveSettings, ArchiveWorker, Bucket, Location, ManifestFile, NodeCallbacks, Owner,
+    Archive, ArchiveControl, ArchiveSettings, ArchiveWorker, Bucket, ClaimError, Location, ManifestFile, NodeCallbacks,
+    Owner, check_location,
 };
-use cairn_store::{Notice, StoreConfig};
+use cairn_store::{ArchiveState, Notice, StoreConfig};
 
 use super::{ArchiveConfig, ArchiveContext, ArchiveHandle, OpenedStore, open_with_manifest};
 use crate::Snapshot;
@@ -44,6 +45,33 @@ impl Config {
         self.path.as_ref().map(|path| path.with_file_name(""))
     }
 
+    fn list_binding_directories(&self) -> Vec<PathBuf> {
+        [self.data_directory.clone()].into_iter().chain(self.get_bundle_directory()).collect()
+    }
+
+    fn build_owner(&self, fleet_hash: blake3::Hash) -> Owner {
+        Owner { node: self.name.clone(), fleet: fleet_hash.to_string() }
+    }
+
+    /// Fails if a start would refuse the archive's location, as far as reads can tell. Returns a warning if that does not
+    /// answer, which prevents no start.
+    pub fn check_archive_location(&self, fleet_hash: blake3::Hash, state: &ArchiveState) -> Result<Option<String>> {
+        if self.archive.is_none() {
+            return Ok(None);
+        }
+        let (bucket, owner) = (self.open_bucket()?, self.build_owner(fleet_hash));
+        let directories = self.list_binding_directories();
+        let result = run_outside_runtime(|| check_location(&bucket, &owner, state, &directories));
+        match result {
+            Err(ClaimError::Outage(cause)) => {
+                Ok(Some(format!("cannot check archive {}: {cause}", bucket.get_location())))
+            }
+            result => {
+                result.map(|()| None).with_context(|| format!("archive {} cannot be used", bucket.get_location()))
+            }
+        }
+    }
+
     /// Makes no request.
     pub fn open_bucket(&self) -> Result<Bucket> {
         let ArchiveConfig { location, endpoint, region, .. } = self.archive.as_ref().context("[archive] is not set")?;
@@ -51,6 +79,11 @@ impl Config {
         let location = Location::parse(location, &base_directory, endpoint.as_deref(), region.as_deref());
         location.and_then(Bucket::open).context("[archive] is invalid")
     }
+}
+
+/// The archive's requests block on a runtime of their own, which the caller's thread may forbid.
+fn run_outside_runtime<T: Send>(operation: impl FnOnce() -> T + Send) -> T {
+    std::thread::scope(|scope| scope.spawn(operation).join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 pub fn open_with_archive(
@@ -61,8 +94,8 @@ pub fn open_with_archive(
     context: ArchiveContext,
 ) -> Result<OpenedStore> {
     let settings = ArchiveSettings {
-        owner: Owner { node: config.name.clone(), fleet: context.fleet_hash.to_string() },
-        binding_directories: [config.data_directory.clone()].into_iter().chain(config.get_bundle_directory()).collect(),
+        owner: config.build_owner(context.fleet_hash),
+        binding_directories: config.list_binding_directories(),
         local_share: archive_config.local_share,
         pack_delay: Duration::from_secs(archive_config.pack_delay_s.into()),
         scrub_period: Duration::from_secs(archive_config.scrub_period_s.into()),
@@ -75,9 +108,7 @@ pub fn open_with_archive(
     };
     let (mut store, mut restored, mut archive) = open_store(assembler)?;
     let initial_count = store.read_archive_state()?.packed_count;
-    // The archive's requests block on a runtime of their own, which the caller's thread may forbid.
-    let result = std::thread::scope(|scope| scope.spawn(|| archive.connect_at_start()).join());
-    let manifest = result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+    let manifest = run_outside_runtime(|| archive.connect_at_start())?;
     let archived_manifest = manifest.map_or(Ok(Vec::new()), |manifest| assembler.apply_record_file(manifest.bytes));
     let archived_manifest = archived_manifest
         .inspect_err(|error| tracing::error!("starting without the archived manifest: {error:#}"))

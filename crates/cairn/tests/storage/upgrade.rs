@@ -26,6 +26,33 @@ fn the_check_changes_no_file_and_lists_the_retraction_that_a_stamp_hid() {
     }
 }
 
+#[test]
+fn the_check_refuses_an_archive_location_that_a_start_would_refuse() {
+    let directory = tempfile::tempdir().unwrap();
+    let (bundle, archive) = (copy_released_bundle("north", directory.path()), directory.path().join("new-archive"));
+    let table = format!("archive.location = {archive:?}");
+    edit_config(&bundle, |config| config.extend(table.parse::<toml::Table>().unwrap()));
+    let check_refusal = |expected: &str| {
+        for options in [&["--check"][..], &[]] {
+            let (is_success, output) = run_on_bundle("node", &bundle, options);
+            assert!(!is_success && output.contains(expected), "{options:?}: {output}");
+        }
+    };
+    check_refusal("it is not an existing directory");
+    fs::create_dir(&archive).unwrap();
+    let claim_path = archive.join("cairn-archive.json");
+    fs::write(&claim_path, r#"{"format": 1, "node": "west", "fleet": "00", "id": "1"}"#).unwrap();
+    check_refusal("it belongs to node \"west\" of another fleet");
+
+    fs::remove_file(claim_path).unwrap();
+    assert!(run_on_bundle("node", &bundle, &["--check"]).0);
+    assert_eq!(fs::read_dir(&archive).unwrap().count(), 0);
+    drop(NodeProcess::start(&bundle));
+    // An archive that has worked before never prevents a start.
+    fs::remove_dir_all(&archive).unwrap();
+    assert!(run_on_bundle("node", &bundle, &["--check"]).0);
+}
+
 #[tokio::test]
 async fn an_unknown_tuning_key_is_a_warning_of_the_status_and_of_a_check_beside_the_node() {
     let directory = tempfile::tempdir().unwrap();
