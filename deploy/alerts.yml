@@ -29,12 +29,13 @@ groups:
 
       - alert: CairnDiskFilling
         expr: >
-          max by (node, role) (cairn_fleet_free_bytes / cairn_fleet_capacity_bytes
+          max by (node, role) (cairn_fleet_free_bytes
+          / clamp_min(cairn_fleet_nominal_capacity_bytes or cairn_fleet_capacity_bytes, 1)
           unless on (instance, node) cairn:outdated_report) < 0.2
         for: 30m
         labels: { severity: critical }
         annotations:
-          summary: "Data that {{ $labels.node }} cannot evict fills over 80% of its storage. A full robot refuses captures."
+          summary: "Data that {{ $labels.node }} cannot evict, or other files, fill over 80% of its storage. A full robot refuses captures."
 
       - alert: CairnCatchUpStuck
         expr: cairn_catching_up == 1

@@ -96,3 +96,21 @@ tests:
           - { labels: '{alertname="CairnArchiveUnverified"}', value: 1 }
           - { labels: '{alertname="CairnCertificateExpiring"}', value: 1 }
           - { labels: '{alertname="CairnPayloadsDamaged"}', value: 1 }
+
+  - name: other files fill a disk, so that the capacity shrinks with the free space
+    interval: 5m
+    input_series:
+      - { series: 'cairn_fleet_free_bytes{instance="north",node="filled"}', values: 100x48 }
+      - { series: 'cairn_fleet_capacity_bytes{instance="north",node="filled"}', values: 100x48 }
+      - { series: 'cairn_fleet_nominal_capacity_bytes{instance="north",node="filled"}', values: 1000x48 }
+      - { series: 'cairn_fleet_free_bytes{instance="north",node="earlier-release"}', values: 0x48 }
+      - { series: 'cairn_fleet_capacity_bytes{instance="north",node="earlier-release"}', values: 0x48 }
+      - { series: 'cairn_fleet_free_bytes{instance="north",node="roomy"}', values: 300x48 }
+      - { series: 'cairn_fleet_capacity_bytes{instance="north",node="roomy"}', values: 400x48 }
+      - { series: 'cairn_fleet_nominal_capacity_bytes{instance="north",node="roomy"}', values: 1000x48 }
+    promql_expr_test:
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 4h
+        exp_samples:
+          - { labels: '{alertname="CairnDiskFilling",node="filled"}', value: 1 }
+          - { labels: '{alertname="CairnDiskFilling",node="earlier-release"}', value: 1 }

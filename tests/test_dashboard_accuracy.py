@@ -300,3 +300,13 @@ def test_intents_beyond_the_listed_ones_are_counted(page: Page, survey: Survey) 
         client.put_intent(f"visit-{index}", area="alder", expected_at=START + timedelta(hours=1 + index))
     open_dashboard(page, survey.nodes["late"])
     expect(page.locator("#intents li").last).to_have_text("And 2 more")
+
+
+def test_a_disk_that_other_files_fill_is_flagged(page: Page, survey: Survey) -> None:
+    def shrink_capacity(fleet: dict[str, Any]) -> None:
+        health = next(node["health"] for node in fleet["nodes"] if node["name"] == "north")
+        health["capacity_bytes"] = health["details"]["free_bytes"] = 100_000
+
+    edit_responses(page, "fleet", shrink_capacity)
+    open_dashboard(page, survey.nodes["north"])
+    expect(page.locator("#warnings")).to_contain_text("storage is full or nearly full on: north")

@@ -6,7 +6,7 @@ use cairn_model::Timestamp;
 use cairn_model::clock::{CLOCK_TOLERANCE_MS, has_stepped, is_plausible_time};
 use cairn_model::fleet::NodeId;
 
-use crate::status::ClockComparison;
+use crate::status::{ClockComparison, ClockDisagreement};
 
 const MAX_PEER_COUNT: usize = 16;
 
@@ -33,6 +33,13 @@ impl PeerClocks {
     /// Returns `None` if no peer has stated its clock since the start or the latest step.
     pub fn get_comparison(&self) -> Option<ClockComparison> {
         self.comparison
+    }
+
+    /// Returns the reading of the only peer, if that is beyond the tolerance.
+    pub fn find_disagreement(&self) -> Option<ClockDisagreement> {
+        let reading =
+            self.readings.front().filter(|_| self.comparison.is_some_and(|it| it.get_error_ms().is_none()))?;
+        Some(ClockDisagreement { peer_index: reading.peer.0.into(), difference_ms: reading.difference_ms })
     }
 
     /// Takes each reading of the node's clock. Returns whether it has stepped, after which the open links must state

@@ -51,6 +51,8 @@ pub struct Node {
     role: Box<dyn RoleHandler>,
     maintenance_timer: Timer,
     health_timer: Timer,
+    /// Whether the clock differed from the peers' in the last health record.
+    has_reported_clock_difference: bool,
     driver_report: Option<DriverReport>,
 }
 
@@ -79,6 +81,7 @@ impl Node {
             // A node that restarts often would otherwise never do its maintenance.
             maintenance_timer: Timer::default(),
             health_timer: Timer::default(),
+            has_reported_clock_difference: false,
             driver_report: None,
         }
     }
@@ -272,7 +275,7 @@ impl Node {
     /// Takes `&mut self` only to cache the decoded receipts.
     pub fn compute_archive_progress(&mut self) -> ArchiveProgress {
         let item_count = self.build_health().item_count;
-        views::compute_archive_progress(&mut self.services, item_count)
+        views::compute_archive_progress(&mut self.services, &*self.role, item_count)
     }
 
     /// Returns the state that the receipts in memory prove. Takes `&mut self` only to cache the decoded receipts.
@@ -334,7 +337,12 @@ impl Node {
     }
 
     fn publish_health(&mut self) {
-        if self.health_timer.poll(self.services.context.now, HEALTH_PERIOD_MS) {
+        // The record of a link's opening precedes the peer's clock reading, and the pass may end before the next is due.
+        let has_clock_difference =
+            self.driver_report.and(self.get_clock_comparison()).is_some_and(|comparison| comparison.difference_ms != 0);
+        let is_due = self.health_timer.poll(self.services.context.now, HEALTH_PERIOD_MS);
+        if is_due || (has_clock_difference && !self.has_reported_clock_difference) {
+            self.has_reported_clock_difference = has_clock_difference;
             let health = self.build_health();
             self.services.publish_record(RecordKind::HEALTH, 0, &health.encode_to_vec());
         }

@@ -119,6 +119,25 @@ pub struct DriverReport {
     /// The local bytes that the station can free, because it also has them there.
     #[prost(uint64, tag = "6")]
     pub releasable_bytes: u64,
+    /// The lost sole copies that only the store knows of. [`Health::lost_count`] includes them.
+    #[prost(uint64, tag = "7")]
+    pub unidentified_loss_count: u64,
+    /// The capacity if no other file took space. `None` from release 0.3.0 and earlier.
+    #[prost(uint64, optional, tag = "8")]
+    pub nominal_capacity_bytes: Option<u64>,
+    /// Set instead of `clock_error_ms` if the node disagrees with its only peer.
+    #[prost(message, optional, tag = "9")]
+    pub clock_disagreement: Option<ClockDisagreement>,
+}
+
+/// A difference between two clocks, of which either may be wrong. A station can tell from the peer's own report.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct ClockDisagreement {
+    #[prost(uint32, tag = "1")]
+    pub peer_index: u32,
+    /// The node's clock less the peer's.
+    #[prost(sint64, tag = "2")]
+    pub difference_ms: i64,
 }
 
 /// The last health record of another node.

@@ -20,11 +20,13 @@ export function isSilent({ health, revoked }, now) {
 }
 
 /**
- * Returns whether data that cannot be evicted leaves little room.
+ * Returns whether data that cannot be evicted, or other files, leave little room.
  * @param {FleetNode} node
  */
 export function isNearlyFull({ health }) {
-  return Boolean(health?.details && health.details.free_bytes <= MIN_FREE_SHARE * health.capacity_bytes);
+  if (!health?.details) return false;
+  const { free_bytes, nominal_capacity_bytes } = health.details;
+  return free_bytes <= MIN_FREE_SHARE * (nominal_capacity_bytes ?? health.capacity_bytes);
 }
 
 /**

@@ -39,7 +39,7 @@ export interface FleetNode {
     position: { lat: number; lon: number } | null;
     lost_count: number;
     plan_expires_at: string | null;
-    details?: { free_bytes: number } | null;
+    details?: { free_bytes: number; nominal_capacity_bytes: number | null } | null;
   } | null;
 }
 

@@ -1,10 +1,11 @@
 //! Tells the state machine how much it may store, as the file system fills or empties and payloads move to packs.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use cairn_core::driver::Event;
 use cairn_model::storage::{INDEX_FOOTPRINT_BYTES, get_capacity_bytes};
-use cairn_store::{Capacity, Store};
+use cairn_store::{Capacity, StoreConfig};
 use parking_lot::Mutex;
 
 use crate::handle::NodeHandle;
@@ -29,11 +30,19 @@ pub(crate) struct TieredBytes {
 pub(crate) struct ReportedCapacity {
     capacity_bytes: Mutex<u64>,
     tiered_bytes: Mutex<TieredBytes>,
+    /// See [`cairn_core::status::DriverReport`] for this and the next.
+    pub nominal_bytes: u64,
+    pub unidentified_loss_count: AtomicU64,
 }
 
 impl ReportedCapacity {
-    pub fn new(storage_bytes: u64) -> Self {
-        Self { capacity_bytes: Mutex::new(get_capacity_bytes(storage_bytes)), tiered_bytes: Mutex::default() }
+    pub fn new(config: &StoreConfig) -> Self {
+        Self {
+            capacity_bytes: Mutex::new(get_capacity_bytes(config.storage_bytes)),
+            tiered_bytes: Mutex::default(),
+            nominal_bytes: config.measure_nominal_capacity(),
+            unidentified_loss_count: AtomicU64::new(0),
+        }
     }
 
     pub fn get_tiered_bytes(&self) -> TieredBytes {
@@ -42,6 +51,15 @@ impl ReportedCapacity {
 }
 
 impl NodeHandle {
+    /// Reads the store's damage for the next health record. This also notices files that the operator has deleted from
+    /// the quarantine. After an error, the last count stays.
+    pub(crate) fn update_damage(&self) {
+        if let Ok(damage) = self.store.read_damage_report() {
+            let loss_count = damage.list_unreported_losses().len() as u64;
+            self.reported_capacity.unidentified_loss_count.store(loss_count, Ordering::Relaxed);
+        }
+    }
+
     /// Measures the capacity, and reports it ahead of any later request if it has changed.
     pub(crate) fn update_capacity(&self) -> Capacity {
         let mut reported_bytes = self.reported_capacity.capacity_bytes.lock();
@@ -77,9 +95,8 @@ pub(crate) async fn poll_capacity(handle: NodeHandle, period: Duration) {
     loop {
         tokio::time::sleep(period).await;
         let node = handle.clone();
-        let update = move |store: &Store| {
-            // This notices files that the operator has deleted from the quarantine.
-            let _ = store.read_damage_report();
+        let update = move |_: &_| {
+            node.update_damage();
             node.update_capacity();
         };
         if handle.run_on_store(update).await.is_err() {

@@ -24,6 +24,7 @@ use crate::catch_up::sample_catch_up;
 use crate::clock::Clock;
 use crate::driver::Driver;
 use crate::event_log::{EventLog, NodeEvent};
+use crate::first_contacts::FirstContacts;
 use crate::fleet::pages::decode_record_file;
 use crate::fleet::{Assembler, Bundle, Keyring};
 use crate::handle::{NodeHandle, Reporter, Snapshot};
@@ -117,10 +118,11 @@ impl Daemon {
             commits,
             archive,
             catch_up_history: Arc::default(),
-            reported_capacity: Arc::new(ReportedCapacity::new(config.storage_bytes)),
+            reported_capacity: Arc::new(ReportedCapacity::new(&store_config)),
             uploads: Arc::default(),
             read_ahead_permits,
         };
+        handle.update_damage();
         handle.update_capacity();
         // The state machine learns which pages the bundle and the archive have, so that no peer resends them.
         let build_event = |request| Event::OperatorRecordsPublished { request, records: manifest_records };
@@ -133,7 +135,8 @@ impl Daemon {
             let settings = LinkSettings { sockets, tls, discovery: config.link.discovery, emulation: config.emulation };
             LinkManager::new(handle.clone(), workers.clone(), settings)?
         };
-        let driver = Driver::new(node, handle.clone(), assembler, received_manifest, workers.clone());
+        let first_contacts = (role == Role::Station).then(|| FirstContacts::load(&config.data_directory));
+        let driver = Driver::new(node, handle.clone(), assembler, received_manifest, first_contacts, workers.clone());
         let stop_links = Arc::new(Notify::new());
         let mut daemon = Self {
             handle,
@@ -150,7 +153,7 @@ impl Daemon {
             workers.spawn(sample_catch_up(daemon.handle.clone()));
         }
         workers.spawn(retry_reads_periodically(daemon.handle.clone()));
-        workers.spawn(scrub_periodically(daemon.handle.clone(), config.storage_bytes));
+        workers.spawn(scrub_periodically(daemon.handle.clone(), config.data_directory.clone(), config.storage_bytes));
         daemon.spawn_thread("cairn-driver", move || driver.run_commands(&command_receiver))?;
         daemon.spawn_thread("cairn-socket", move || {
             runtime.block_on(links.run_until(stop_links.notified()));

@@ -1,6 +1,7 @@
 //! The thread that owns the state machine: it passes events in and performs the actions that come out.
 
 use std::collections::{HashMap, HashSet, VecDeque};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -18,6 +19,7 @@ use tokio::sync::{Semaphore, oneshot};
 use crate::area_intents::list_moved_intents;
 use crate::capacity::TieredBytes;
 use crate::event_log::NodeEvent;
+use crate::first_contacts::FirstContacts;
 use crate::fleet::{Assembler, Changes, ReceivedManifest};
 use crate::handle::{NodeHandle, Pass, Refusal, Snapshot};
 use crate::headers::{send_headers, write_headers};
@@ -68,6 +70,8 @@ pub(crate) struct Driver {
     replies: HashMap<RequestId, Reply>,
     next_request: RequestId,
     missed_passes: MissedPassCounter,
+    /// Only a station has them.
+    first_contacts: Option<FirstContacts>,
 }
 
 impl Driver {
@@ -77,6 +81,7 @@ impl Driver {
         handle: NodeHandle,
         assembler: Assembler,
         received_manifest: ReceivedManifest,
+        first_contacts: Option<FirstContacts>,
         runtime: tokio::runtime::Handle,
     ) -> Self {
         let mut driver = Self {
@@ -86,6 +91,7 @@ impl Driver {
             handle,
             assembler,
             received_manifest,
+            first_contacts,
             runtime,
             header_job_limit: Arc::new(Semaphore::new(MAX_HEADER_JOB_COUNT)),
             links: HashMap::new(),
@@ -97,6 +103,7 @@ impl Driver {
         driver.perform_actions();
         driver.update_area_intents();
         driver.prepare_areas();
+        driver.update_first_contacts();
         driver
     }
 
@@ -142,8 +149,18 @@ impl Driver {
             manifest_number: snapshot.manifest_number,
             plan_number: snapshot.plan_number,
             missed_pass_count: self.missed_passes.update_count(now, &snapshot.plan, &snapshot.recent_passes),
-            clock_error_ms: snapshot.clock_comparison.and_then(|comparison| comparison.get_error_ms()),
+            unidentified_loss_count: self.handle.reported_capacity.unidentified_loss_count.load(Ordering::Relaxed),
+            nominal_capacity_bytes: Some(self.handle.reported_capacity.nominal_bytes),
+            // The state machine adds what it knows of the clocks.
+            ..DriverReport::default()
         });
+    }
+
+    /// See [`FirstContacts::update_times`]. The result is empty except on a station.
+    pub fn update_first_contacts(&mut self) -> Vec<Option<Timestamp>> {
+        let (snapshot, now) = (self.handle.get_snapshot(), self.handle.now());
+        let update_times = |contacts: &mut FirstContacts| contacts.update_times(&snapshot.fleet, &snapshot.plan, now);
+        self.first_contacts.as_mut().map(update_times).unwrap_or_default()
     }
 
     fn get_tick_interval(&self) -> Duration {
@@ -404,6 +421,7 @@ impl Driver {
         if let Some(plan) = plan {
             let number = self.assembler.get_plan_number();
             tracing::info!(plan_number = number, "applied plan pages");
+            self.update_first_contacts();
             self.update_snapshot(|snapshot, _| (snapshot.plan, snapshot.plan_number) = (plan.clone(), number));
             self.handle_event(Event::PlanChanged { plan });
         }

@@ -14,6 +14,7 @@ mod catch_up;
 mod clock;
 mod daemon;
 mod driver;
+mod first_contacts;
 mod handle;
 mod headers;
 mod link;

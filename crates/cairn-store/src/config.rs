@@ -4,6 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::{Fleet, NodeId};
@@ -29,6 +30,9 @@ pub struct StoreConfig {
     pub listener: Arc<dyn Fn(Notice) + Send + Sync>,
     /// Runs after each commit, once reads can see it. Must return quickly.
     pub commit_listener: Arc<dyn Fn() + Send + Sync>,
+    /// Counts the payloads that openings removed because their records were gone, apart from the sole copies in
+    /// [`cairn_model::storage::RestoredState::lost`]. Clones share it, because one start may open the store repeatedly.
+    pub missing_record_count: Arc<AtomicU64>,
     pub fault_injector: FaultInjector,
     pub read_fault_injector: Option<ReadFaultInjector>,
 }
@@ -55,9 +59,16 @@ impl StoreConfig {
             index_cache_bytes,
             listener,
             commit_listener: Arc::new(|| ()),
+            missing_record_count: Arc::default(),
             fault_injector,
             read_fault_injector: None,
         }
+    }
+
+    /// Returns the space for payloads if no other file took any: that of the quota, or of a smaller file system.
+    pub fn measure_nominal_capacity(&self) -> u64 {
+        let file_system_bytes = measure_file_system(&self.directory).map_or(u64::MAX, |space| space.total_bytes);
+        get_capacity_bytes(self.storage_bytes.min(file_system_bytes))
     }
 
     pub(crate) fn get_node_name(&self) -> &str {

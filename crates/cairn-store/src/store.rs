@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
@@ -30,6 +31,7 @@ struct Shared {
     jobs: mpsc::Sender<Job>,
     _thread: JoinOnDrop,
     volume: Arc<Volume>,
+    missing_record_count: Arc<AtomicU64>,
 }
 
 struct JoinOnDrop(Option<JoinHandle<()>>);
@@ -52,6 +54,8 @@ impl Store {
     /// Locks the directory, recovers from any crash, and rebuilds the index if it is missing or damaged.
     pub fn open(config: &StoreConfig) -> Result<(Self, RestoredState)> {
         let recovered = recover_store(config, Thoroughness::Start)?;
+        let missing_count = recovered.missing_count.saturating_sub(recovered.state.lost.len());
+        config.missing_record_count.fetch_add(missing_count as u64, Ordering::Relaxed);
         Ok((Self::start_thread(config, recovered.committer, recovered.index_file)?, recovered.state))
     }
 
@@ -59,7 +63,19 @@ impl Store {
         let (volume, (jobs, receiver)) = (committer.volume.clone(), mpsc::channel());
         let thread = thread::Builder::new().name("cairn-store".into()).spawn(|| committer.run_jobs(receiver))?;
         let connections = ConnectionPool::new(index_file, config.index_cache_bytes)?;
-        Ok(Self(Arc::new(Shared { connections, jobs, _thread: JoinOnDrop(Some(thread)), volume })))
+        let missing_record_count = config.missing_record_count.clone();
+        Ok(Self(Arc::new(Shared {
+            connections,
+            jobs,
+            _thread: JoinOnDrop(Some(thread)),
+            volume,
+            missing_record_count,
+        })))
+    }
+
+    /// See [`StoreConfig::missing_record_count`].
+    pub fn get_missing_record_count(&self) -> u64 {
+        self.0.missing_record_count.load(Ordering::Relaxed)
     }
 
     /// Replaces the fleet by whose kinds items are built.

@@ -347,6 +347,7 @@ class Kind(BaseModel):
 
 class HealthDetails(BaseModel):
     free_bytes: int
+    nominal_capacity_bytes: int | None = None
     manifest_number: int
     plan_number: int
     missed_pass_count: int

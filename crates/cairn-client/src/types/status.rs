@@ -186,11 +186,15 @@ pub struct Health {
 pub struct HealthDetails {
     /// Space that is empty, or that eviction can free.
     pub free_bytes: u64,
+    /// What `capacity_bytes` would be if no other file took space; null from release 0.3.0 and earlier.
+    #[serde(default)]
+    pub nominal_capacity_bytes: Option<u64>,
     pub manifest_number: u64,
     pub plan_number: u64,
     /// Planned contacts that ended without a link, since the node's start.
     pub missed_pass_count: u64,
-    /// The node's clock less the median of its recent peers' clocks; null without peers, or if its only peer disagrees.
+    /// The node's clock less the median of its recent peers' clocks; null without peers, or if its only peer disagrees
+    /// and that peer's own error is unknown.
     pub clock_error_s: Option<f64>,
 }
 

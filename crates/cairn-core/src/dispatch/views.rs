@@ -46,9 +46,11 @@ pub fn build_status(services: &Services, role: &dyn RoleHandler) -> Status {
 pub fn build_health(services: &Services, role: &dyn RoleHandler, driver_report: Option<DriverReport>) -> Health {
     let Services { context, inventory, .. } = services;
     // A report describes the node's own disk.
-    let DriverReport { remote_bytes, releasable_bytes, .. } = driver_report.unwrap_or_default();
+    let DriverReport { remote_bytes, releasable_bytes, unidentified_loss_count, .. } =
+        driver_report.unwrap_or_default();
     // Readers correct `reported_at` by this error, so both must come from the same side of a step of the clock.
     let clock_error_ms = services.clock.get_comparison().and_then(ClockComparison::get_error_ms);
+    let clock_disagreement = services.clock.find_disagreement();
     Health {
         reported_at: context.now,
         item_count: count_items(services, role),
@@ -59,10 +61,10 @@ pub fn build_health(services: &Services, role: &dyn RoleHandler, driver_report: 
         position: services.location.get_position(),
         header_format: Some(GROUPED_HEADER_FORMAT.into()),
         crowding_source: services.headers.find_crowding_source().map(|source| source.0.into()),
-        lost_count: role.list_lost(services).len() as u64,
+        lost_count: role.list_lost(services).len() as u64 + unidentified_loss_count,
         plan_expires_at: context.config.plan.find_coverage_end(context.fleet(), context.id(), context.now),
         cache_bytes: Some(inventory.get_cache_bytes() + releasable_bytes),
-        driver_report: driver_report.map(|report| DriverReport { clock_error_ms, ..report }),
+        driver_report: driver_report.map(|report| DriverReport { clock_error_ms, clock_disagreement, ..report }),
     }
 }
 
@@ -80,12 +82,13 @@ pub fn list_received_health(services: &Services) -> Vec<ReceivedHealth> {
 }
 
 /// `item_count` is the number of observations held.
-pub fn compute_archive_progress(services: &mut Services, item_count: u64) -> ArchiveProgress {
+pub fn compute_archive_progress(services: &mut Services, role: &dyn RoleHandler, item_count: u64) -> ArchiveProgress {
     let unreplicated = services.ledger.filter_unreplicated(services.inventory.held());
     let unsaved = services.ledger.filter_unsaved(services.inventory.held());
+    let unsaved_count = unsaved.len() + role.get_archive().map_or(0, Archive::count_unsaved_retired_items);
     ArchiveProgress {
-        saved_count: item_count - unsaved.len(),
-        unsaved_count: unsaved.len(),
+        saved_count: item_count - unsaved_count,
+        unsaved_count,
         unreplicated: unreplicated.difference(&unsaved),
     }
 }

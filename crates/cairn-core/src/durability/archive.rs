@@ -243,6 +243,11 @@ impl Archive {
         self.streams.count_retired_items()
     }
 
+    /// Returns the number of observations in retired streams if no other station holds those streams, and otherwise 0.
+    pub fn count_unsaved_retired_items(&self) -> u64 {
+        if self.restoration.iter_complete_stations().next().is_none() { self.count_retired_items() } else { 0 }
+    }
+
     /// Returns the stations that hold `alias`, which the row of a retired stream lists. `None`: the stream is live again.
     pub fn list_retired_holders(&self, view: &ArchiveView, alias: Alias) -> Option<Vec<NodeId>> {
         if self.streams.is_live(alias.stream) {

@@ -17,6 +17,7 @@ mod prediction;
 mod protocol;
 mod recovery;
 mod relay;
+mod reports;
 mod routes;
 mod services;
 mod status;

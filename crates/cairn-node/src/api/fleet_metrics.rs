@@ -4,7 +4,7 @@
 
 use std::sync::atomic::AtomicU64;
 
-use cairn_client::{FleetNode, Health, HealthDetails};
+use cairn_client::{FleetNode, Health, HealthDetails, Role};
 use cairn_core::status::ArchiveProgress;
 use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
@@ -53,8 +53,14 @@ pub fn register_archive(registry: &mut Registry, progress: ArchiveProgress, lag:
     }
 }
 
-/// `nodes` is by node index. A value that a node has not reported has no series.
-pub fn register_fleet(registry: &mut Registry, nodes: &[FleetNode], snapshot: &Snapshot, now: Timestamp) {
+/// `nodes` and `first_contacts` are by node index. A value that a node has not reported has no series.
+pub fn register_fleet(
+    registry: &mut Registry,
+    nodes: &[FleetNode],
+    first_contacts: &[Option<Timestamp>],
+    snapshot: &Snapshot,
+    now: Timestamp,
+) {
     let registry = registry.sub_registry_with_prefix("fleet");
     let members: Vec<_> = (0..).map(NodeId).zip(nodes).filter(|(_, node)| !node.revoked).collect();
     let mut register_gauge = |name, help, find_value: &dyn Fn(NodeId, Option<&Health>) -> Option<f64>| {
@@ -66,20 +72,28 @@ pub fn register_fleet(registry: &mut Registry, nodes: &[FleetNode], snapshot: &S
         }
         registry.register(name, help, family);
     };
-    let iter_contacts = |id| snapshot.plan.iter_contacts(id, Timestamp::MIN, Timestamp::MAX);
+    let find_first_contact = |id: NodeId| *first_contacts.get(id.index())?;
     register_gauge(
         "report_age_seconds",
         "Age of the node's last report or, without one, of its first planned contact",
         &|id, health| {
             let heard_at = health.map(|health| health.reported_at.as_millisecond());
-            let heard_at = heard_at.or_else(|| Some(iter_contacts(id).next()?.start_at))?;
+            let heard_at = heard_at.or_else(|| find_first_contact(id))?;
             Some((now - heard_at).max(0) as f64 / 1000.0)
         },
     );
-    register_gauge("plan_remaining_seconds", "Time until the node's passes in this station's plan end", &|id, _| {
-        iter_contacts(id).next()?;
-        Some((snapshot.plan.find_coverage_end(&snapshot.fleet, id, now).unwrap_or(now) - now).max(0) as f64 / 1000.0)
-    });
+    register_gauge(
+        "plan_remaining_seconds",
+        "Time until the node's passes in this station's plan end",
+        &|id, health| {
+            // A spare that was never deployed needs no passes, nor does a station with only terrestrial links.
+            let is_deployed = health.is_some() && nodes[id.index()].role != Role::Station;
+            (is_deployed || find_first_contact(id).is_some()).then_some(())?;
+            Some(
+                (snapshot.plan.find_coverage_end(&snapshot.fleet, id, now).unwrap_or(now) - now).max(0) as f64 / 1000.0,
+            )
+        },
+    );
     for (name, help, find_value) in REPORTED_GAUGES {
         register_gauge(name, help, &|_, health| find_value(health?));
     }
@@ -96,12 +110,15 @@ pub fn register_fleet(registry: &mut Registry, nodes: &[FleetNode], snapshot: &S
 /// Name, help text and value.
 type ReportedGauge = (&'static str, &'static str, fn(&Health) -> Option<f64>);
 
-const REPORTED_GAUGES: [ReportedGauge; 9] = [
+const REPORTED_GAUGES: [ReportedGauge; 10] = [
     ("observations", "Observations held", |health| Some(health.observation_count as f64)),
     ("backlog_observations", "Unsaved observations in custody", |health| Some(health.backlog_count as f64)),
     ("backlog_bytes", "Unsaved payload bytes in custody", |health| Some(health.backlog_bytes as f64)),
     ("lost_observations", "Unsaved observations lost to corruption", |health| Some(health.lost_count as f64)),
     ("capacity_bytes", "Space for payloads", |health| Some(health.capacity_bytes as f64)),
+    ("nominal_capacity_bytes", "Space for payloads if no other file took any", |health| {
+        Some(get_details(health)?.nominal_capacity_bytes? as f64)
+    }),
     ("free_bytes", "Space that is empty, or that eviction can free", |health| {
         Some(get_details(health)?.free_bytes as f64)
     }),

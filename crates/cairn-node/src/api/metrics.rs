@@ -19,6 +19,7 @@ use super::fleet_metrics::{register_archive, register_fleet};
 use super::problem::ApiResult;
 use super::reports::list_fleet_nodes;
 use super::status::get_status;
+use crate::driver::Driver;
 
 const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -59,7 +60,8 @@ pub async fn get_metrics(api: Api) -> ApiResult<impl IntoResponse> {
         let progress = api.node.inspect_node(Node::compute_archive_progress).await?;
         register_archive(&mut registry, progress, &mut api.replication_lag.lock(), api.node.now());
         let nodes = list_fleet_nodes(&api.node).await?;
-        register_fleet(&mut registry, &nodes, &snapshot, api.node.now());
+        let first_contacts = api.node.reporter.call_driver(Driver::update_first_contacts).await?;
+        register_fleet(&mut registry, &nodes, &first_contacts, &snapshot, api.node.now());
     }
     registry.register("http_request_duration_seconds", "Time until the response starts", api.request_durations.clone());
     let mut text = String::new();
@@ -106,7 +108,7 @@ fn register_status(registry: &mut Registry, status: &Status) {
     let totals = [
         ("evicted", "Whole payloads evicted", removals.evicted),
         ("evicted_partial", "Partial payloads evicted", removals.evicted_partial),
-        ("quarantined", "Payloads that failed verification", removals.quarantined),
+        ("quarantined", "Payloads that failed verification, or were missing at the start", removals.quarantined),
         ("released", "Own observations released after two receipts", counters.released_count),
         ("refused_puts", "Puts refused for lack of space", counters.refused_put_count),
         ("refused_offers", "Offers declined for lack of space", counters.refused_offer_count),

@@ -1,8 +1,11 @@
 //! Each node's last report, as this node has it.
 
+use std::collections::BTreeMap;
+
 use cairn_client::{FleetNode, Health, HealthDetails};
-use cairn_core::status::{self, ReceivedHealth};
+use cairn_core::status::{self, ClockDisagreement, ReceivedHealth};
 use cairn_model::Timestamp;
+use cairn_model::clock::CLOCK_TOLERANCE_MS;
 
 use super::convert::{convert_position, convert_role, convert_time};
 use crate::{NodeError, NodeHandle};
@@ -14,7 +17,14 @@ pub async fn list_fleet_nodes(handle: &NodeHandle) -> Result<Vec<FleetNode>, Nod
         driver.update_driver_report();
         (driver.node.build_health(), driver.node.list_fleet_health())
     });
-    let (own_health, reports) = read_reports.await?;
+    let (mut own_health, mut reports) = read_reports.await?;
+    let known_errors: BTreeMap<_, _> = (reports.iter().map(|report| (report.node, &report.health)))
+        .chain([(handle.id(), &own_health)])
+        .map(|(node, health)| (u32::from(node.0), health.driver_report.and_then(|report| report.clock_error_ms)))
+        .collect();
+    for health in reports.iter_mut().map(|report| &mut report.health).chain([&mut own_health]) {
+        resolve_disagreement(health, &known_errors);
+    }
     let fleet = &handle.get_snapshot().fleet;
     let nodes = fleet.nodes.iter().map(|member| FleetNode {
         name: member.name.clone(),
@@ -35,6 +45,19 @@ pub async fn list_fleet_nodes(handle: &NodeHandle) -> Result<Vec<FleetNode>, Nod
     Ok(nodes)
 }
 
+/// Derives the clock error of a node that disagrees with its only peer from that peer's, which `known_errors` has by
+/// node index. A robot that restarts between passes never has a second peer.
+fn resolve_disagreement(health: &mut status::Health, known_errors: &BTreeMap<u32, Option<i64>>) {
+    if let Some(report) = &mut health.driver_report
+        && let Some(ClockDisagreement { peer_index, difference_ms }) = report.clock_disagreement
+        && let Some(Some(peer_error_ms)) = known_errors.get(&peer_index)
+    {
+        let error_ms = difference_ms.saturating_add(*peer_error_ms);
+        let is_within_tolerance = (-CLOCK_TOLERANCE_MS..=CLOCK_TOLERANCE_MS).contains(&error_ms);
+        report.clock_error_ms = Some(if is_within_tolerance { 0 } else { error_ms });
+    }
+}
+
 fn get_clock_error_ms(health: &status::Health) -> i64 {
     health.driver_report.and_then(|report| report.clock_error_ms).unwrap_or(0)
 }
@@ -42,6 +65,7 @@ fn get_clock_error_ms(health: &status::Health) -> i64 {
 fn convert_health(health: &status::Health, reported_at: Timestamp) -> Health {
     let details = health.driver_report.zip(health.cache_bytes).map(|(report, cache_bytes)| HealthDetails {
         free_bytes: health.capacity_bytes.saturating_sub(health.used_bytes.saturating_sub(cache_bytes)),
+        nominal_capacity_bytes: report.nominal_capacity_bytes,
         manifest_number: report.manifest_number,
         plan_number: report.plan_number,
         missed_pass_count: report.missed_pass_count,
@@ -59,5 +83,23 @@ fn convert_health(health: &status::Health, reported_at: Timestamp) -> Health {
         plan_expires_at: health.plan_expires_at.map(convert_time),
         header_format: health.header_format,
         details,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cairn_core::status::DriverReport;
+
+    use super::*;
+
+    #[test]
+    fn a_disagreement_is_blamed_on_the_clock_that_the_peer_does_not_account_for() {
+        for (peer_error_ms, expected_ms) in [(Some(0), Some(-3_600_000)), (Some(3_600_500), Some(0)), (None, None)] {
+            let clock_disagreement = Some(ClockDisagreement { peer_index: 7, difference_ms: -3_600_000 });
+            let driver_report = Some(DriverReport { clock_disagreement, ..DriverReport::default() });
+            let mut health = status::Health { driver_report, ..status::Health::default() };
+            resolve_disagreement(&mut health, &[(7, peer_error_ms)].into());
+            assert_eq!(health.driver_report.unwrap().clock_error_ms, expected_ms);
+        }
     }
 }

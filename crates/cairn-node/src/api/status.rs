@@ -92,7 +92,7 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
         removals: Removals {
             evicted: counters.evicted_count,
             evicted_partial: counters.evicted_partial_count,
-            quarantined: counters.quarantined_count,
+            quarantined: counters.quarantined_count + api.node.store().get_missing_record_count(),
         },
         counters: Counters {
             refused_put_count: counters.refused_put_count,

@@ -215,3 +215,20 @@ fn payload_that_the_store_has_yet_to_report_is_not_saved_beside_retired_streams(
         assert_eq!(station.node.get_custody_state(alias), CustodyState::InTransit, "{alias:?}");
     }
 }
+
+#[test]
+fn retired_observations_count_as_unsaved_once_the_other_holders_are_revoked() {
+    let [mut station, _] = create_holders(&[0, 1]);
+    advance_cycles(&mut station, 2);
+    assert_eq!(station.retired.len(), 1);
+    let count_progress = |station: &mut Harness| {
+        let progress = station.node.compute_archive_progress();
+        (progress.saved_count, progress.unsaved_count)
+    };
+    assert_eq!(count_progress(&mut station), (2, 0));
+    let mut fleet = station.config.fleet.clone();
+    std::sync::Arc::make_mut(&mut fleet).nodes[SECOND_STATION.index()].is_revoked = true;
+    station.pass_event(Event::FleetChanged { fleet });
+    station.advance_clock(1000);
+    assert_eq!(count_progress(&mut station), (0, 2));
+}
