@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use cairn_model::envelope::RetractionChange;
 use cairn_node::api::{ApiCertificate, describe_expiry};
 use cairn_node::fleet::Bundle;
-use cairn_store::{IndexView, MigrationSpace, StoreConfig};
+use cairn_store::{IndexView, MigrationSpace, OwnerFleet, StoreConfig};
 
 use crate::output::format_bytes;
 
@@ -20,8 +20,10 @@ pub fn check_bundle(directory: &Path) -> Result<()> {
     {
         println!("warning: {warning}");
     }
-    let store_config =
+    let mut store_config =
         StoreConfig::new(&config.data_directory, bundle.id, bundle.assembler.get_fleet(), config.storage_bytes);
+    let hash = blake3::hash(&bundle.credentials.ca_certificate);
+    store_config.owner_fleet = Some(OwnerFleet { hash, signer: bundle.keyring.clone() });
     let index = IndexView::open_own(&store_config)?;
     let archive_state = index.as_ref().map(IndexView::read_archive_state).transpose()?;
     let archive_state = archive_state.unwrap_or_default();
