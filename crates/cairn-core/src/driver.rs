@@ -280,10 +280,14 @@ pub enum Action {
         peer: NodeId,
         reason: String,
     },
-    /// The space of these downloads is needed. Until each open link closes, store none of its transfers of `aliases`,
+    /// The space of these downloads is needed. Until [`Self::AcceptTransfers`], let each open link store none of its transfers of `aliases`,
     /// and free the space of those in progress at once.
     DiscardTransfers {
         aliases: AliasSet,
+    },
+    /// Ends every earlier [`Self::DiscardTransfers`] for the link to `peer`.
+    AcceptTransfers {
+        peer: NodeId,
     },
     /// Space is reserved. Sign and store the observation under `alias`, then report `Stored` or `StoreFailed`.
     PutAdmitted {

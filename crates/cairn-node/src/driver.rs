@@ -317,6 +317,11 @@ impl Driver {
                 tracing::warn!(peer = peer.0, reason, "closing the link after a protocol error");
                 self.remove_link(peer, &reason);
             }
+            Action::AcceptTransfers { peer } => {
+                if let Some(link) = self.links.get(&peer) {
+                    link.accept_transfers();
+                }
+            }
             Action::DiscardTransfers { aliases } => {
                 self.links.values().for_each(|link| link.discard_transfers(&aliases));
             }

@@ -11,7 +11,7 @@ use super::clock;
 use super::headers;
 use super::offers::answer_offers;
 use crate::contacts::list_served_robots;
-use crate::driver::Transfer;
+use crate::driver::{Action, Transfer};
 use crate::gossip::{self, Announcement};
 use crate::link::connection::Link;
 use crate::link::exchange::AnnouncementCause;
@@ -50,6 +50,10 @@ pub fn refresh_links(services: &mut Services, role: &mut dyn RoleHandler) {
         }
         if link.is_backbone() && link.exchange_mut().poll_stall(services.context.now) {
             link.request_reconciliation();
+        }
+        if let Some(aliases) = link.receiver_mut().poll_discarded(services.context.now) {
+            services.actions.push(Action::AcceptTransfers { peer: link.peer() });
+            link.send_urgent(Message::Unstored(aliases.to_encoded()));
         }
         if !link.is_backbone() || link.poll_reconciliation(&services.context) {
             due_peers.push((link.peer(), link.is_backbone()));

@@ -9,6 +9,7 @@ use cairn_model::message::{Message, Offer, OfferEntry, ProtocolError};
 use cairn_model::storage::StorageClass;
 
 use super::queue::{MAX_OFFER_ENTRY_COUNT, MAX_OUTSTANDING_OFFER_COUNT};
+use super::scheduler::GRANT_EXCLUSION_MS;
 use crate::timer::has_elapsed;
 
 /// A link that has been granted nothing for this long may race another link that brings the same item.
@@ -31,8 +32,10 @@ pub struct Receiver {
     last_payload_at: Option<Timestamp>,
     /// When, since the last grant, the peer first offered an item that another transfer was bringing.
     first_conflict_at: Option<Timestamp>,
-    /// The aliases of every [`crate::driver::Action::DiscardTransfers`] since the link opened.
+    /// The aliases of every [`crate::driver::Action::DiscardTransfers`] that is still in force.
     discarded: AliasSet,
+    /// The first tick after the latest of those actions.
+    discarded_at: Option<Timestamp>,
     /// The peer's payloads that could not be stored or kept, and the time of the first failure that it has not been told of.
     unstored: Option<(Timestamp, AliasSet)>,
     /// How often it has been told of failures since the last successful write.
@@ -147,5 +150,13 @@ impl Receiver {
 
     pub fn discard_transfers(&mut self, aliases: &AliasSet) {
         self.discarded.insert_all(aliases);
+        self.discarded_at = None;
+    }
+
+    /// Called at each tick. Returns the discarded aliases, and forgets them, once the peer has used or returned their grants.
+    pub fn poll_discarded(&mut self, now: Timestamp) -> Option<AliasSet> {
+        let is_due =
+            !self.discarded.is_empty() && has_elapsed(now, *self.discarded_at.get_or_insert(now), GRANT_EXCLUSION_MS);
+        is_due.then(|| std::mem::take(&mut self.discarded))
     }
 }

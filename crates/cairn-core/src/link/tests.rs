@@ -217,7 +217,6 @@ fn satellite_sends_a_range_in_custody_on_a_station_link_that_was_already_open() 
 }
 
 #[test]
-#[should_panic(expected = "not asked for again")]
 fn download_that_a_put_has_cancelled_is_asked_for_again() {
     let mut robot = Harness::new(SECOND_ROBOT);
     robot.open_link(SATELLITE);
@@ -227,7 +226,7 @@ fn download_that_a_put_has_cancelled_is_asked_for_again() {
     robot.pass_event(Event::PutRequested { request: 1, size_bytes: 4 * SIZE_BYTES });
     assert_eq!(offer_delivery(&mut robot, last, false), OfferStatus::Held);
     robot.pass_message(SATELLITE, Message::Cancel(AliasSet::from_iter((0..last).map(create_alias)).to_encoded()));
-    robot.advance_clock(GRANT_EXCLUSION_MS);
+    [1000, GRANT_EXCLUSION_MS].into_iter().for_each(|duration_ms| robot.advance_clock(duration_ms));
     let names_last = |sent: &Message| matches!(sent, Message::Unstored(aliases) if aliases.to_set().unwrap().contains(create_alias(last)));
     assert!(robot.sent.iter().any(names_last), "the cancelled download was not asked for again");
     assert_eq!(offer_delivery(&mut robot, last, false), OfferStatus::Granted);

@@ -93,6 +93,10 @@ impl Link {
         self.discarded.send_modify(|discarded| discarded.insert_all(aliases));
     }
 
+    pub fn accept_transfers(&self) {
+        self.discarded.send_replace(AliasSet::new());
+    }
+
     async fn wait_until_discarded(&self, alias: Alias) {
         let _ = self.discarded.subscribe().wait_for(|discarded| discarded.contains(alias)).await;
     }

@@ -295,6 +295,9 @@ impl<'a> Host<'a> {
             Action::CloseLink { peer, reason } => {
                 bail!("peer {} broke the protocol: {reason}", self.environment.scenario.get_name(peer))
             }
+            Action::AcceptTransfers { peer } => {
+                self.links.entry(peer).and_modify(|link| link.discarded = Default::default());
+            }
             Action::DiscardTransfers { aliases } => {
                 self.links.values_mut().for_each(|link| link.discarded.insert_all(&aliases));
             }
