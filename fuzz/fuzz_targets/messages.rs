@@ -157,5 +157,5 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Vec<(u8, Step)>)| {
         pass_event(&mut node, now, event);
     }
     node.get_status();
-    node.explain_item(now, &ITEMS[0]);
+    node.explain_item(now, &ITEMS[0], false);
 });
