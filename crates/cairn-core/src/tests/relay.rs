@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use cairn_model::alias::{Alias, AliasSet};
-use cairn_model::fleet::NodeId;
+use cairn_model::claim::{DiskHistory, Incarnations};
+use cairn_model::fleet::{Member, NodeId, Role};
 use cairn_model::item::{CHUNK_BYTES, Item};
 use cairn_model::message::{Inventory, Message, Neighbors, OfferStatus, RelayNeed, Reply};
 use cairn_model::plan::{Contact, ContactPlan};
 
-use cairn_model::record::RecordKind;
+use cairn_model::record::{Record, RecordKind};
 use cairn_model::record_body::{Demand, EncodedTarget, Forecast, RelayRequest, encode_region};
 use cairn_model::storage::{RestoredState, StorageClass, get_allocated_bytes};
 use cairn_model::transfer::TransferClass;
@@ -18,6 +19,8 @@ use super::harness::*;
 use crate::Node;
 use crate::config::NodeConfig;
 use crate::driver::{Action, Event};
+
+const THIRD_STATION: NodeId = NodeId(5);
 
 /// Returns how many items a robot offers from a cache of one, of `age_ms`, on ground that a neighbour demands.
 fn count_neighbor_copies(age_ms: i64, is_relaying: bool) -> usize {
@@ -45,6 +48,12 @@ fn copy_for_a_neighbor_is_not_withheld_from_a_relaying_satellite() {
 
 /// Returns what `sender`, which holds `item_count` items, offers a satellite for `receiver` in one pass, in order.
 fn list_relayed(sender: NodeId, receiver: NodeId, item_count: u32) -> Vec<Alias> {
+    list_relayed_after(sender, receiver, item_count, &[])
+}
+
+/// As [`list_relayed`], after the satellite has brought `records`. With any, `sender` has a link to [`THIRD_STATION`],
+/// and so presumes that every item is saved.
+fn list_relayed_after(sender: NodeId, receiver: NodeId, item_count: u32, records: &[Record]) -> Vec<Alias> {
     let mut config = Harness::new(sender).config;
     let contacts = [(sender, START), (receiver, START + CYCLE_MS / 2)].map(|(node_b, start_at)| Contact {
         start_at,
@@ -58,11 +67,19 @@ fn list_relayed(sender: NodeId, receiver: NodeId, item_count: u32) -> Vec<Alias>
         loss: 0.0,
     });
     config.plan = Arc::new(ContactPlan::new(contacts.into()));
+    let third = Member { name: "station-2".into(), role: Role::Station, is_revoked: false };
+    Arc::make_mut(&mut config.fleet).nodes.extend((!records.is_empty()).then_some(third));
     let (held, template): (AliasSet, _) = ((0..item_count).map(create_alias).collect(), create_item(0));
     let mut station = Node::new(config, RestoredState { held: held.clone(), ..Default::default() }, START);
     let to_event = |message: Message| Event::Message { peer: SATELLITE, bytes: message.into_bytes() };
     let load_item = |alias| Arc::new(Item { alias, size_bytes: 100, ..Item::clone(&template) });
     station.handle_event(START, Event::LinkOpened { peer: SATELLITE });
+    if !records.is_empty() {
+        station.handle_event(START, Event::LinkOpened { peer: THIRD_STATION });
+    }
+    for record in records {
+        station.handle_event(START, to_event(Message::Record(record.as_bytes().clone())));
+    }
     station.handle_event(START, to_event(Message::Inventory(Inventory { is_last: true, ..Default::default() })));
     let (mut offered, mut actions) = (Vec::new(), Vec::new());
     for now in (START..START + 100_000).step_by(1000) {
@@ -71,7 +88,7 @@ fn list_relayed(sender: NodeId, receiver: NodeId, item_count: u32) -> Vec<Alias>
         for action in actions.drain(..) {
             if let Action::Load { aliases } = &action {
                 station.handle_event(now, Event::Loaded { items: aliases.iter().map(load_item).collect() });
-            } else if let Action::Send { bytes, .. } = action
+            } else if let Action::Send { peer: SATELLITE, bytes, .. } = action
                 && let Some(Message::Offer(offer)) = Message::parse(bytes).unwrap()
             {
                 let relayed = offer.entries.iter().filter(|entry| entry.get_class() == TransferClass::Replication);
@@ -82,6 +99,24 @@ fn list_relayed(sender: NodeId, receiver: NodeId, item_count: u32) -> Vec<Alias>
         }
     }
     offered
+}
+
+#[test]
+fn station_loads_its_sole_copies_first_while_another_recovers() {
+    let history = Some(DiskHistory { is_recovering: true, ..DiskHistory::default() });
+    let records = [
+        sign_incarnations(THIRD_STATION, 1, &[1], &[]),
+        sign_receipt(THIRD_STATION, 1, &Vec::from_iter((0..100).chain(110..200))),
+        sign_record(
+            RecordKind::INCARNATIONS,
+            0,
+            SECOND_STATION,
+            2,
+            &Incarnations { valid: vec![2], revoked: vec![1], history },
+        ),
+    ];
+    let relayed = list_relayed_after(STATION, SECOND_STATION, 200, &records);
+    assert_eq!(AliasSet::from_iter(relayed[..10].iter().copied()), (100..110).map(create_alias).collect());
 }
 
 #[test]

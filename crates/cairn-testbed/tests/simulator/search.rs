@@ -5,7 +5,7 @@ use std::mem::discriminant;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use cairn_testbed::check::{REPLICATION_DEADLINE_RULE, RESIDUAL_DEADLINE_RULE};
+use cairn_testbed::check::{REPLICATION_DEADLINE_RULE, RESIDUAL_DEADLINE_RULE, ROUTED_LOSS_RULE};
 use cairn_testbed::scenario::{FaultKind, Scenario};
 use cairn_testbed::search::{Stressor, Trial, Violation, generate_trial, search_faults};
 use cairn_testbed::simulator::{Defect, SimulationOptions, simulate_scenario};
@@ -49,6 +49,16 @@ fn silent_remaining_station_causes_no_violation_at_any_run_seed() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/regressions/141123-silent-remaining-station");
     let find_violations = |seed| Trial { seed, scenario: Scenario::load(&directory).unwrap() }.find_violations(None);
     assert_eq!((1..=8).into_par_iter().flat_map_iter(find_violations).collect::<Vec<_>>(), []);
+}
+
+/// Observations miss a deadline of promise 5, and every station that holds them is then wiped.
+#[test]
+#[should_panic(expected = "observations that had a route to another station are lost")]
+fn observation_reaches_a_third_station_before_the_first_two_are_wiped() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/open_failures/109483-wiped-before-relaying");
+    let mut trials = (1..=6).map(|seed| Trial { seed, scenario: Scenario::load(&directory).unwrap() });
+    let has_loss = trials.any(|trial| trial.find_violations(None).iter().any(|found| found.rule == ROUTED_LOSS_RULE));
+    assert!(!has_loss, "observations that had a route to another station are lost");
 }
 
 #[test]
