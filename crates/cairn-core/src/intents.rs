@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cairn_model::Timestamp;
-use cairn_model::grid::Region;
+use cairn_model::grid::{Cell, Region};
 use cairn_model::record_body::{EncodedTile, StoredIntent, StoredLeg, encode_region};
 use cairn_model::value::KindSet;
 use prost::Message as _;
@@ -13,6 +13,17 @@ use prost::Message as _;
 use crate::driver::{Intent, Leg, MAX_INTENT_COUNT, RequestError};
 
 const MAX_WITHDRAWN_COUNT: usize = 4;
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct StoredRegions {
+    /// Only their tiles are set.
+    #[prost(message, repeated, tag = "1")]
+    regions: Vec<StoredLeg>,
+}
+
+fn decode_region(tiles: &[EncodedTile]) -> Arc<Region> {
+    Arc::new(Region { tiles: tiles.iter().map(EncodedTile::to_mask).collect() })
+}
 
 #[derive(Default)]
 pub struct Intents {
@@ -48,12 +59,28 @@ impl Intents {
 
     pub fn withdraw_intent(&mut self, name: &str) -> Result<(), RequestError> {
         let intent = self.by_name.remove(name).ok_or_else(|| RequestError::UnknownIntent(name.into()))?;
+        self.withdrawn_regions.retain(|region| *region != intent.region);
         if self.withdrawn_regions.len() == MAX_WITHDRAWN_COUNT {
             self.withdrawn_regions.pop_front();
         }
         self.withdrawn_regions.push_back(intent.region.clone());
         self.replaced.entry(name.into()).or_insert(Some(intent));
         Ok(())
+    }
+
+    /// Makes the withdrawn regions that contain the robot's `cell` the last to be forgotten.
+    pub fn prefer_occupied_regions(&mut self, cell: Cell) {
+        self.withdrawn_regions.make_contiguous().sort_by_key(|region| region.contains(cell));
+    }
+
+    pub fn encode_withdrawn_regions(&self) -> Vec<u8> {
+        let to_stored = |region: &Arc<Region>| StoredLeg { tiles: encode_region(region), expected_at: 0 };
+        StoredRegions { regions: self.withdrawn_regions.iter().map(to_stored).collect() }.encode_to_vec()
+    }
+
+    pub fn restore_withdrawn_regions(&mut self, value: Bytes) {
+        let stored = StoredRegions::decode(value).unwrap_or_default();
+        self.withdrawn_regions = stored.regions.iter().map(|region| decode_region(&region.tiles)).collect();
     }
 
     pub fn iter_withdrawn_regions(&self) -> impl Iterator<Item = &Arc<Region>> {
@@ -110,8 +137,6 @@ impl Intents {
 
     pub fn restore_entry(&mut self, name: String, value: Bytes) {
         let Ok(stored) = StoredIntent::decode(value) else { return };
-        let decode_region =
-            |tiles: &[EncodedTile]| Arc::new(Region { tiles: tiles.iter().map(EncodedTile::to_mask).collect() });
         let decode_leg = |leg: &StoredLeg| Leg { region: decode_region(&leg.tiles), expected_at: leg.expected_at };
         let intent = Intent {
             name: name.clone(),

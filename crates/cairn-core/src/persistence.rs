@@ -37,8 +37,10 @@ pub enum EntryKey {
     LostId(Alias),
     /// What a satellite has sent to a station and still has in custody.
     Delivered,
-    /// What a robot carries for stranded robots, and has not uploaded.
+    /// What a robot carries for stranded robots and has not uploaded, its own handovers, and its last connection.
     Carried,
+    /// The regions of a robot's last withdrawn intents.
+    WithdrawnRegions,
     /// A station's last signing round, and the state of its recovery and of its restorations.
     Archive,
     /// The payloads of one stream that a station knows to exist, and lacks.
@@ -69,6 +71,7 @@ impl EntryKey {
             Self::LostId(alias) => [&b"y"[..], &alias.stream.0.to_be_bytes(), &alias.sequence.to_be_bytes()].concat(),
             Self::Delivered => b"d".to_vec(),
             Self::Carried => b"K".to_vec(),
+            Self::WithdrawnRegions => b"W".to_vec(),
             Self::Archive => b"a".to_vec(),
             Self::Missing(stream) => [&b"M"[..], &stream.0.to_be_bytes()].concat(),
             Self::StationLosses => b"w".to_vec(),
@@ -96,6 +99,7 @@ impl EntryKey {
             }
             b'd' => Self::Delivered,
             b'K' => Self::Carried,
+            b'W' => Self::WithdrawnRegions,
             b'a' => Self::Archive,
             b'M' => Self::Missing(StreamId(bytes.try_get_u64().ok()?)),
             b'w' => Self::StationLosses,

@@ -89,8 +89,9 @@ pub struct OfferView<'a> {
 impl OfferView<'_> {
     fn is_declined(&self, entry: &OfferEntry) -> bool {
         let alias = entry.alias();
-        // A robot declines what is of no use to itself, but it still relays that.
-        let is_relayed = self.context.role == Role::Robot && entry.get_class() == TransferClass::Replication;
+        // A robot declines what is of no use to itself, but it still relays or carries that.
+        let is_relayed = self.context.role == Role::Robot
+            && matches!(entry.get_class(), TransferClass::Archive | TransferClass::Replication);
         (!is_relayed && self.limits.declined.is_some_and(|declined| declined.contains(alias)))
             || self.link.receiver().is_discarded(alias)
     }

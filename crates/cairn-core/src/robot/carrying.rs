@@ -42,12 +42,41 @@ struct Handover {
     carrier: NodeId,
     link_opened_at: Timestamp,
     aliases: AliasSet,
+    /// Whether that carrier had confirmed these before. That is no progress, so it keeps them from no other carrier.
+    is_repeated: bool,
+}
+
+/// Its first field is that of an [`EncodedAliasSet`], which is all that releases up to 0.3.0 stored.
+#[derive(Clone, PartialEq, prost::Message)]
+struct StoredCarrying {
+    /// A stream of which everything has been uploaded has no runs.
+    #[prost(message, repeated, tag = "1")]
+    carried: Vec<EncodedStream>,
+    #[prost(int64, optional, tag = "2")]
+    connected_at: Option<Timestamp>,
+    #[prost(int64, optional, tag = "3")]
+    first_started_at: Option<Timestamp>,
+    #[prost(message, repeated, tag = "4")]
+    handovers: Vec<StoredHandover>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct StoredHandover {
+    #[prost(uint32, tag = "1")]
+    carrier: u32,
+    #[prost(int64, tag = "2")]
+    link_opened_at: Timestamp,
+    #[prost(message, required, tag = "3")]
+    aliases: EncodedAliasSet,
+    #[prost(bool, tag = "4")]
+    is_repeated: bool,
 }
 
 #[derive(Default)]
 pub struct Carrying {
     /// When a link to a satellite or station was last open.
     connected_at: Option<Timestamp>,
+    first_started_at: Option<Timestamp>,
     /// As an origin. They only keep other carriers from getting the same observations, and delay no direct upload.
     handovers: Vec<Handover>,
     /// As a carrier: what no satellite or station has acknowledged yet.
@@ -61,6 +90,13 @@ impl Carrying {
         self.connected_at = Some(now);
     }
 
+    /// Called once, after the entry has been restored. Returns whether the entry has changed.
+    pub fn finish_start(&mut self, now: Timestamp) -> bool {
+        let is_first_start = self.first_started_at.is_none();
+        self.first_started_at.get_or_insert(now);
+        is_first_start
+    }
+
     /// Returns the greeting for another robot. A `lease_s` above zero offers to carry.
     pub fn build_hello(&self, context: &Context, inventory: &Inventory) -> Hello {
         let is_connected = self.connected_at.is_some_and(|time| context.is_within_cycles(time, 1));
@@ -71,7 +107,7 @@ impl Carrying {
     }
 
     fn is_stranded(&self, context: &Context) -> bool {
-        !context.is_within_cycles(self.connected_at.unwrap_or(context.started_at), 1)
+        self.connected_at.or(self.first_started_at).is_some_and(|time| !context.is_within_cycles(time, 1))
     }
 
     /// Returns whether this robot is stranded, and the peer of `link` is a carrier.
@@ -96,7 +132,7 @@ impl Carrying {
         if !self.uses_carrier(context, link) {
             return 0.0;
         }
-        let mut backlog = inventory.custody().difference(&leases.collect_leased());
+        let mut backlog = inventory.custody().difference(&leases.collect_leased(link.peer()));
         self.handovers.iter().for_each(|handover| backlog.remove_all(&handover.aliases));
         let backlog_bytes: u64 = inventory.iter_items(&backlog).map(|item| u64::from(item.size_bytes)).sum();
         let backlog_ms = backlog_bytes as f64 / link.budget().get_published_rate();
@@ -106,28 +142,33 @@ impl Carrying {
     /// Notes that the carrier of `link` has confirmed that it holds `alias`.
     pub fn record_handover(&mut self, link: &Link, alias: Alias) {
         let (carrier, link_opened_at) = (link.peer(), link.opened_at());
-        let mut handovers = self.handovers.iter_mut();
-        match handovers.rfind(|handover| (handover.carrier, handover.link_opened_at) == (carrier, link_opened_at)) {
+        let is_repeated = self.handovers.iter().any(|it| it.carrier == carrier && it.aliases.contains(alias));
+        let key = (carrier, link_opened_at, is_repeated);
+        match self.handovers.iter_mut().rfind(|it| (it.carrier, it.link_opened_at, it.is_repeated) == key) {
             Some(handover) => _ = handover.aliases.insert(alias),
-            None => self.handovers.push(Handover { carrier, link_opened_at, aliases: AliasSet::from_iter([alias]) }),
+            None => {
+                let aliases = AliasSet::from_iter([alias]);
+                self.handovers.push(Handover { carrier, link_opened_at, aliases, is_repeated })
+            }
         }
     }
 
     /// Returns the members of `custody` that no carrier has taken recently. Once there are none, it returns those whose
     /// carriers have brought no receipts for [`OVERDUE_CYCLES`], and may have lost them.
     pub fn filter_unsent(&mut self, context: &Context, link: &Link, custody: &AliasSet) -> AliasSet {
-        self.handovers.retain(|handover| context.is_within_cycles(handover.link_opened_at, MAX_LEASE_CYCLES));
         let (mut unsent, mut overdue) = (custody.clone(), custody.clone());
-        for handover in &self.handovers {
-            let is_overdue = !context.is_within_cycles(handover.link_opened_at, OVERDUE_CYCLES);
+        self.handovers.retain_mut(|handover| {
+            let is_within_cycles = |cycle_count| context.is_within_cycles(handover.link_opened_at, cycle_count);
+            let (is_overdue, is_same_carrier) = (!is_within_cycles(OVERDUE_CYCLES), handover.carrier == link.peer());
             // This carrier declines what it still holds, so the offer costs no payload unless it has lost some.
-            if !(is_overdue && handover.carrier == link.peer()) {
+            if !is_overdue && (is_same_carrier || !handover.is_repeated) {
+                unsent.remove_all(&handover.aliases);
+                overdue.remove_all(&handover.aliases);
+            } else if !is_same_carrier && !handover.is_repeated && is_within_cycles(MAX_LEASE_CYCLES) {
                 unsent.remove_all(&handover.aliases);
             }
-            if !is_overdue {
-                overdue.remove_all(&handover.aliases);
-            }
-        }
+            !(handover.is_repeated && is_overdue)
+        });
         if unsent.is_empty() { overdue } else { unsent }
     }
 
@@ -142,6 +183,14 @@ impl Carrying {
         }
     }
 
+    /// Forgets the handovers of what has been saved.
+    pub fn remove_handovers(&mut self, released: &AliasSet) {
+        self.handovers.retain_mut(|handover| {
+            handover.aliases.remove_all(released);
+            !handover.aliases.is_empty()
+        });
+    }
+
     pub fn remove_carried(&mut self, alias: Alias) {
         self.carried.remove(alias);
     }
@@ -150,17 +199,37 @@ impl Carrying {
         &self.carried
     }
 
-    /// A stream of which everything has been uploaded has no runs.
-    pub fn encode_entry(&self) -> Option<Vec<u8>> {
+    pub fn encode_entry(&self) -> Vec<u8> {
         let encode_stream =
             |stream| EncodedStream::new(stream, &self.carried.get_stream(stream).cloned().unwrap_or_default());
-        let streams: Vec<_> = self.iter_streams().map(encode_stream).collect();
-        (!streams.is_empty()).then(|| EncodedAliasSet { streams }.encode_to_vec())
+        let encode_handover = |&Handover { carrier, link_opened_at, ref aliases, is_repeated }| StoredHandover {
+            carrier: carrier.0.into(),
+            link_opened_at,
+            aliases: aliases.to_encoded(),
+            is_repeated,
+        };
+        let stored = StoredCarrying {
+            carried: self.iter_streams().map(encode_stream).collect(),
+            connected_at: self.connected_at,
+            first_started_at: self.first_started_at,
+            handovers: self.handovers.iter().map(encode_handover).collect(),
+        };
+        stored.encode_to_vec()
     }
 
     /// Forgets the streams of which nothing is `held` any more.
     pub fn restore_entry(&mut self, value: &[u8], held: &AliasSet, now: Timestamp) {
-        let encoded = EncodedAliasSet::decode(value).unwrap_or_default();
+        let stored = StoredCarrying::decode(value).unwrap_or_default();
+        let decode_handover = |StoredHandover { carrier, link_opened_at, aliases, is_repeated }| Handover {
+            carrier: NodeId(carrier as u16),
+            link_opened_at,
+            aliases: aliases.to_set().unwrap_or_default().intersection(held),
+            is_repeated,
+        };
+        (self.connected_at, self.first_started_at) = (stored.connected_at, stored.first_started_at);
+        self.handovers =
+            stored.handovers.into_iter().map(decode_handover).filter(|it| !it.aliases.is_empty()).collect();
+        let encoded = EncodedAliasSet { streams: stored.carried };
         let streams = encoded.streams.iter().map(|stream| StreamId(stream.stream));
         self.carried_streams =
             streams.filter(|stream| held.get_stream(*stream).is_some()).map(|stream| (stream, now)).collect();

@@ -1,5 +1,7 @@
 //! Receipts, incarnations and leases.
 
+mod progress;
+
 use cairn_model::alias::{AliasSet, EncodedStream, StreamId};
 use cairn_model::claim::{Incarnations, Receipt};
 use cairn_model::fleet::NodeId;

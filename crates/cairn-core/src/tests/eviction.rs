@@ -1,10 +1,14 @@
 mod last_copies;
 
 use cairn_model::fleet::NodeId;
+use cairn_model::grid::{Cell, Position};
 use cairn_model::item::CHUNK_BYTES;
 use cairn_model::message::{Message, Offer, OfferEntry, OfferStatus, Reply};
+use cairn_model::record::{Record, RecordKind};
+use cairn_model::record_body::{Demand, Forecast, encode_region};
 use cairn_model::storage::{RestoredState, StorageClass, get_allocated_bytes, get_capacity_bytes};
 use cairn_model::transfer::TransferClass;
+use prost::Message as _;
 
 use super::harness::*;
 use crate::Node;
@@ -40,6 +44,21 @@ fn configure_small_node(config: NodeConfig, peer: NodeId) -> Harness {
     harness.node = Node::new(harness.config.clone(), RestoredState::default(), START);
     harness.open_link(peer);
     harness
+}
+
+fn create_intent(name: &str) -> Intent {
+    Intent {
+        kinds: cairn_model::value::KindSet::ALL,
+        named: Default::default(),
+        name: name.into(),
+        region: Default::default(),
+        expected_at: START,
+        probability: None,
+        declared_at: START,
+        legs: Vec::new(),
+        expires_at: None,
+        document: Default::default(),
+    }
 }
 
 fn pass_offer(harness: &mut Harness, peer: NodeId, entry: OfferEntry) -> Reply {
@@ -179,22 +198,8 @@ fn satellite_evicts_nothing_for_an_entry_that_it_refuses() {
 #[test]
 fn full_robot_declines_what_it_evicted_until_its_intents_change() {
     let mut robot = create_small_node(ROBOT, SATELLITE);
-    let declare_intent = |robot: &mut Harness, name: &str| {
-        let (region, document) = Default::default();
-        let intent = Intent {
-            kinds: cairn_model::value::KindSet::ALL,
-            named: Default::default(),
-            name: name.into(),
-            region,
-            expected_at: START,
-            probability: None,
-            declared_at: START,
-            legs: Vec::new(),
-            expires_at: None,
-            document,
-        };
-        robot.pass_event(Event::IntentDeclared { request: 0, intent });
-    };
+    let declare_intent =
+        |robot: &mut Harness, name| robot.pass_event(Event::IntentDeclared { request: 0, intent: create_intent(name) });
     declare_intent(&mut robot, "first");
     // Its own observations would return to custody.
     let stream = cairn_model::alias::StreamId::new(SECOND_ROBOT, 1);
@@ -213,6 +218,44 @@ fn full_robot_declines_what_it_evicted_until_its_intents_change() {
     assert_eq!([count_downloads(&mut robot), count_downloads(&mut robot)], [22, 0]);
     declare_intent(&mut robot, "second");
     assert!(count_downloads(&mut robot) > 0);
+}
+
+#[test]
+fn full_carrier_takes_again_what_it_has_evicted() {
+    let mut robot = configure_small_node(Harness::new(SECOND_ROBOT).config, ROBOT);
+    robot.pass_event(Event::IntentDeclared { request: 0, intent: create_intent("next") });
+    (0..20).for_each(|sequence| robot.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(ROBOT)));
+    robot.node.handle_event(START, Event::PutRequested { request: 1, size_bytes: SIZE_BYTES });
+    let evicted = robot.node.list_pending_deletions();
+    robot.pass_event(Event::Tick);
+    (20..22).for_each(|sequence| robot.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(ROBOT)));
+    let sequence = evicted.iter().next().unwrap().sequence;
+    assert_eq!(offer_item(&mut robot, ROBOT, sequence, TransferClass::Delivery), OfferStatus::Held);
+    assert_eq!(offer_item(&mut robot, ROBOT, sequence, TransferClass::Archive), OfferStatus::Granted);
+}
+
+#[test]
+fn robot_demands_the_ground_that_it_has_entered_after_further_withdrawals_and_a_restart() {
+    let mut robot = Harness::new(ROBOT);
+    let item = create_item(0);
+    robot.pass_event(Event::PositionReported { request: 0, position: item.position });
+    let resolution = robot.config.fleet.model.resolution;
+    let elsewhere = (1..6).map(|lat| Position::from_degrees(f64::from(lat), 0.0).unwrap());
+    for position in [item.position].into_iter().chain(elsewhere) {
+        let region = std::sync::Arc::new([Cell::from_position(position, resolution)].into_iter().collect());
+        robot.pass_event(Event::IntentDeclared { request: 0, intent: Intent { region, ..create_intent("next") } });
+        robot.pass_event(Event::IntentWithdrawn { request: 0, name: "next".into() });
+    }
+    robot.restart_node();
+    robot.open_link(SATELLITE);
+    let records = robot.sent.iter().filter_map(|message| match message {
+        Message::Record(bytes) => Record::parse(bytes.clone()).ok(),
+        _ => None,
+    });
+    let demand = records.into_iter().find(|record| record.key.kind == RecordKind::DEMAND).unwrap();
+    let forecast = Forecast::decode(Demand::decode(demand.body()).unwrap().forecast).unwrap();
+    let entered = encode_region(&[Cell::from_position(item.position, resolution)].into_iter().collect());
+    assert!(forecast.targets.iter().any(|target| target.tiles == entered), "{forecast:?}");
 }
 
 #[test]

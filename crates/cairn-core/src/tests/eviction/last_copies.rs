@@ -2,13 +2,11 @@
 
 use std::sync::Arc;
 
-use cairn_model::alias::AliasSet;
+use cairn_model::alias::{AliasSet, StreamId};
 use cairn_model::fleet::{Member, Role};
 use cairn_model::item::Item;
-use cairn_model::record::RecordKind;
 use cairn_model::record_body::StoredLease;
 use cairn_model::transfer::TransferClass::{Archive, Delivery};
-use prost::Message as _;
 
 use super::*;
 use crate::persistence::EntryKey;
@@ -186,6 +184,23 @@ fn put_evicts_pinned_copies_before_one_at_risk_and_none_at_risk_for_headroom() {
     robot.pass_event(Event::Tick);
     let counters = robot.node.get_status().counters;
     assert_eq!((counters.evicted_count, counters.refused_put_count), (1, 0));
+}
+
+#[test]
+fn origin_evicts_what_only_two_stations_hold_after_more_valuable_downloads() {
+    let mut robot = create_node(ROBOT, SATELLITE);
+    for sequence in 0..20 {
+        let mut item = Item::clone(&create_item(sequence));
+        item.alias.stream = if sequence == 0 { item.alias.stream } else { StreamId::new(SECOND_ROBOT, 1) };
+        item.importance *= if sequence == 0 { 1e-3 } else { 1.0 };
+        let (range, class) = (0..SIZE_BYTES, StorageClass::Cache);
+        robot.pass_event(Event::Stored { item: item.into(), range, is_complete: true, class, sender: Some(SATELLITE) });
+    }
+    save_items(&mut robot, SATELLITE, &[0]);
+    let region = Arc::new(create_item(0).cells.iter().collect());
+    robot.pass_event(Event::IntentDeclared { request: 0, intent: Intent { region, ..create_intent("next") } });
+    let evicted = list_evicted_by_put(&mut robot);
+    assert!(robot.list_custody().is_empty() && !evicted.is_empty() && !evicted.contains(&0), "{evicted:?}");
 }
 
 #[test]

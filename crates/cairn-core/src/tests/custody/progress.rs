@@ -1,0 +1,139 @@
+//! An upload makes progress through restarts, and past a carrier that confirms it and cannot deliver it.
+
+use std::sync::Arc;
+
+use cairn_model::fleet::{Member, Role};
+
+use super::*;
+
+const THIRD_ROBOT: NodeId = NodeId(5);
+const SECOND_SATELLITE: NodeId = NodeId(6);
+
+/// Returns a robot without a link, with observation 0 in custody, that knows incarnation 1 of both stations.
+fn create_origin() -> Harness {
+    let mut robot = Harness::new(ROBOT);
+    for (name, role) in [("robot-2", Role::Robot), ("satellite-1", Role::Satellite)] {
+        Arc::make_mut(&mut robot.config.fleet).nodes.push(Member { name: name.into(), role, is_revoked: false });
+    }
+    robot.restart_node();
+    robot.store_in_custody(0);
+    robot.open_link(SECOND_ROBOT);
+    for station in [STATION, SECOND_STATION] {
+        robot.pass_record(SECOND_ROBOT, &sign_incarnations(station, 1, &[1], &[]));
+    }
+    robot.pass_event(Event::LinkClosed { peer: SECOND_ROBOT });
+    robot
+}
+
+/// Runs a pass in which `peer` confirms every offer, and returns the sequences offered in the archive class.
+fn run_pass(robot: &mut Harness, peer: NodeId, records: &[Record]) -> Vec<u32> {
+    robot.open_link(peer);
+    if robot.config.fleet.get_role(peer) == Some(Role::Robot) {
+        robot.pass_message(peer, Message::Hello(Hello { lease_s: 600, ..Hello::default() }));
+    }
+    records.iter().for_each(|record| robot.pass_record(peer, record));
+    robot.advance_clock(1000);
+    let uploads = robot.list_offered().into_iter().filter(|(_, class)| *class == Archive);
+    let uploads: Vec<_> = uploads.map(|(sequence, _)| sequence).collect();
+    // A satellite that works has no space for spare copies.
+    let offered = robot.list_offered().into_iter().filter(|(_, class)| *class == Archive || peer != SECOND_SATELLITE);
+    offered.for_each(|(sequence, _)| robot.pass_message(peer, Message::Acknowledge(create_offer(sequence))));
+    robot.pass_event(Event::LinkClosed { peer });
+    uploads
+}
+
+/// Returns the cycle in which observation 0 goes to [`SECOND_SATELLITE`], after [`SATELLITE`] has taken it for good.
+fn find_second_upload_cycle(is_capturing: bool, is_renewed: bool, is_restarted: bool) -> Option<u32> {
+    let mut robot = create_origin();
+    assert_eq!(run_pass(&mut robot, SATELLITE, &[]), [0]);
+    (1..24).find(|&cycle| {
+        robot.advance_clock(CYCLE_MS / 2);
+        let renewals = Vec::from_iter(is_renewed.then(|| sign_renewal(robot.now)));
+        run_pass(&mut robot, SATELLITE, &renewals);
+        robot.advance_clock(CYCLE_MS / 2);
+        if is_restarted {
+            robot.restart_node();
+        }
+        if is_capturing {
+            robot.store_in_custody(cycle);
+        }
+        let sequences = (1..cycle).collect();
+        let sequences = EncodedStream::new(create_alias(0).stream, &sequences);
+        let receipt = Receipt { incarnation: 1, round: 0, sequences };
+        let sign =
+            |station| sign_record(RecordKind::RECEIPT, create_alias(0).stream.0, station, cycle.into(), &receipt);
+        let receipts = [STATION, SECOND_STATION].map(sign);
+        run_pass(&mut robot, SECOND_SATELLITE, if is_capturing { &receipts } else { &[] }).contains(&0)
+    })
+}
+
+#[test]
+fn satellite_that_only_confirms_an_upload_does_not_keep_it_from_another() {
+    for (is_capturing, is_restarted) in [(true, false), (true, true), (false, false), (false, true)] {
+        let cycle = find_second_upload_cycle(is_capturing, false, is_restarted);
+        assert!(cycle.is_some_and(|cycle| cycle <= 5), "{cycle:?} {is_capturing} {is_restarted}");
+    }
+}
+
+#[test]
+fn renewals_extend_a_lease_to_sixteen_cycles_at_most() {
+    for is_capturing in [true, false] {
+        let cycle = find_second_upload_cycle(is_capturing, true, false);
+        assert!(cycle.is_some_and(|cycle| (16..=19).contains(&cycle)), "{cycle:?} {is_capturing}");
+    }
+}
+
+#[test]
+fn robot_that_restarts_in_every_cycle_hands_over_its_backlog_once() {
+    let mut robot = create_origin();
+    let handed_over = [(); 4].map(|()| {
+        robot.advance_clock(CYCLE_MS * 4 / 5);
+        robot.restart_node();
+        run_pass(&mut robot, SECOND_ROBOT, &[]).len()
+    });
+    assert_eq!(handed_over, [0, 1, 0, 0]);
+}
+
+#[test]
+fn carrier_that_only_confirms_a_handover_keeps_it_from_another_for_sixteen_cycles() {
+    let mut robot = create_origin();
+    let cycle = (1..24).find(|&cycle| {
+        robot.advance_clock(CYCLE_MS);
+        run_pass(&mut robot, SECOND_ROBOT, &[]);
+        robot.store_in_custody(cycle);
+        run_pass(&mut robot, THIRD_ROBOT, &[]).contains(&0)
+    });
+    assert_eq!(cycle, Some(17));
+}
+
+#[test]
+fn stranded_robot_that_keeps_capturing_hands_over_an_upload_whose_lease_is_overdue() {
+    let mut robot = create_origin();
+    run_pass(&mut robot, SATELLITE, &[]);
+    robot.advance_clock(2 * CYCLE_MS);
+    robot.store_in_custody(1);
+    assert!(run_pass(&mut robot, SECOND_ROBOT, &[]).contains(&0));
+}
+
+#[test]
+fn acknowledged_ranges_survive_a_restart() {
+    let mut robot = create_origin();
+    robot.open_link(SATELLITE);
+    let entry = OfferEntry::new(create_alias(0), SIZE_BYTES, &(0..CHUNK_BYTES), Archive);
+    robot.pass_message(SATELLITE, Message::Acknowledge(Offer { entries: vec![entry], ..Offer::default() }));
+    robot.pass_event(Event::LinkClosed { peer: SATELLITE });
+    robot.restart_node();
+    robot.open_link(SECOND_SATELLITE);
+    assert_eq!(robot.iter_offer_entries().map(|entry| entry.range().start).min(), Some(CHUNK_BYTES));
+}
+
+#[test]
+fn satellite_keeps_in_custody_the_prefix_that_it_acknowledges_on_a_new_link() {
+    let mut satellite = Harness::new(SATELLITE);
+    satellite.open_link(ROBOT);
+    satellite.pass_message(ROBOT, Message::Offer(create_offer(0)));
+    satellite.reopen_link(ROBOT, 100);
+    satellite.store_range(0, 0..CHUNK_BYTES, StorageClass::Cache, Some(ROBOT));
+    assert!(satellite.sent.iter().any(|message| matches!(message, Message::Acknowledge(_))));
+    assert_eq!(satellite.list_custody(), [0]);
+}
