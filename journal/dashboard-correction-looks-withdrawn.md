@@ -6,4 +6,4 @@ Found by the dashboard tester, a model, in Chromium against real nodes. A thaw h
 
 **Fix.** Only a correction with `"withdrawn": true` is a withdrawal, as in the keepout mask. Any other takes the class of its kind. The page reads `superseded_by` as the node gives it, and marks an entry that is dated in the future.
 
-**Test.** In tests/test_dashboard_accuracy.py, and failing on 0.3.0: `test_a_correction_is_a_hazard_unless_it_withdraws_one`.
+**Test.** In tests/test_dashboard_accuracy.py, and failing on 0.3.0: `test_a_correction_is_a_hazard_unless_it_withdraws_one` and `test_a_correction_that_is_dated_in_the_future_leaves_the_hazard_live`.

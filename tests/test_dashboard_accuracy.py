@@ -104,6 +104,14 @@ def test_a_correction_is_a_hazard_unless_it_withdraws_one(page: Page, survey: Su
     assert measure_box(page.locator("#map-observations .hazard"))["width"] > 30
 
 
+def test_a_correction_that_is_dated_in_the_future_leaves_the_hazard_live(page: Page, survey: Survey) -> None:
+    survey.put_hole(supersedes=survey.put_hole(), captured_at=START + timedelta(days=1), properties={"withdrawn": True})
+    open_area(page, survey.nodes["late"])
+    expect(page.locator("#map-observations circle.hazard")).to_have_count(1)
+    expect(page.locator("#answer")).not_to_contain_text("Superseded by")
+    expect(page.locator("#answer")).to_contain_text("Dated in the future")
+
+
 def test_a_pause_of_the_node_does_not_delay_later_refreshes(page: Page, survey: Survey) -> None:
     open_area(page, survey.nodes["late"])
     wait_for_refreshes(page, "query")
