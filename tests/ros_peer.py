@@ -50,7 +50,7 @@ def main() -> None:
 
     def publish_fix() -> None:
         if options["has_stamped_fixes"]:
-            fix.header.stamp = build_stamp(time.time())
+            fix.header.stamp = build_stamp(time.time() + options["fix_offset_s"])
         fix_publisher.publish(fix)
 
     def handle_diagnostics(diagnostics: DiagnosticArray) -> None:
@@ -68,7 +68,7 @@ def main() -> None:
     state: dict[str, Any] = {}
     masks: list[OccupancyGrid] = []
     # Once this is false again, every fix repeats the last stamp.
-    options = {"has_stamped_fixes": False}
+    options: dict[str, Any] = {"has_stamped_fixes": False, "fix_offset_s": 0}
     fix = NavSatFix(status=NavSatStatus(status=NavSatStatus.STATUS_NO_FIX))
     fix_publisher = node.create_publisher(NavSatFix, "gps/fix", 1)
     message_types = {
@@ -91,7 +91,7 @@ def main() -> None:
     thread.start()
     for request in map(json.loads, sys.stdin):
         header = Header(frame_id=request.get("frame", "map"))
-        options["has_stamped_fixes"] = request.get("has_stamped_fixes", options["has_stamped_fixes"])
+        options.update({name: request[name] for name in options if name in request})
         if "fix" in request:
             fix.latitude, fix.longitude = request["fix"]
             fix.status.status = request.get("status", NavSatStatus.STATUS_FIX)
@@ -102,7 +102,8 @@ def main() -> None:
             publishers["holes"].publish(PointStamped(header=header, point=Point(x=float(x), y=float(y))))
         if "outline" in request:
             points = [Point32(x=float(x), y=float(y)) for x, y in request["outline"]]
-            publishers["outlines"].publish(PolygonStamped(header=header, polygon=Polygon(points=points)))
+            for _ in range(request.get("count", 1)):
+                publishers["outlines"].publish(PolygonStamped(header=header, polygon=Polygon(points=points)))
         if "reading" in request:
             publishers["readings"].publish(Range(header=Header(stamp=build_stamp(request["reading"]))))
         if "note" in request:

@@ -283,6 +283,50 @@ def test_a_message_keeps_the_position_of_its_capture(fleet: Fleet, start_robot: 
     assert [header.lon for header in list_headers(client, 65_000)] == pytest.approx([first["lon"]] * 3, abs=1e-6)
 
 
+def test_a_receiver_whose_clock_is_ahead_does_not_select_an_earlier_fix(
+    fleet: Fleet, start_robot: Callable[..., Robot]
+) -> None:
+    robot, client = start_at(start_robot, "offline", 85_000, mask_margin_m=10), fleet.create_client("offline")
+    robot.send_request(has_stamped_fixes=True, fix_offset_s=8)
+    time.sleep(1)
+    second = locate_point(500, 85_000)
+    robot.send_request(fix=[second["lat"], second["lon"]])
+    robot.wait_for_costs({(500, 0): 100})
+    # A sensor may use the robot's clock or the receiver's.
+    for offset_s in (0, 8):
+        robot.send_request(reading=time.time() + offset_s)
+    wait_until(lambda: len(list_headers(client, 85_000)) == 2)
+    assert [header.lon for header in list_headers(client, 85_000)] == pytest.approx([second["lon"]] * 2, abs=1e-6)
+
+
+def test_a_message_without_a_stamp_keeps_its_time_through_a_pause_of_the_bridge(
+    fleet: Fleet, start_robot: Callable[..., Robot]
+) -> None:
+    robot, client = start_at(start_robot, "offline", 90_000, max_fix_age_s=60), fleet.create_client("offline")
+    robot.bridge.send_signal(signal.SIGSTOP)
+    try:
+        time.sleep(0.5)
+        robot.send_request(note="during the pause")
+        published_at_s = time.time()
+        time.sleep(3)
+    finally:
+        robot.bridge.send_signal(signal.SIGCONT)
+    wait_until(lambda: len(list_headers(client, 90_000)) == 1)
+    assert list_headers(client, 90_000)[0].captured_at.timestamp() <= published_at_s
+
+
+def test_a_stop_takes_every_message_that_the_middleware_holds(
+    fleet: Fleet, start_robot: Callable[..., Robot], capfd: pytest.CaptureFixture[str]
+) -> None:
+    robot = start_at(start_robot, "offline", 95_000)
+    # Each takes milliseconds to locate, and is then refused for its vertex count.
+    outline = [(50 * math.cos(index / 100), 50 * math.sin(index / 100)) for index in range(600)]
+    robot.send_request(outline=outline, count=600)
+    robot.bridge.terminate()
+    robot.bridge.wait(4 * TIMEOUT_S)
+    assert "600 message(s) of outlines were not stored" in capfd.readouterr().err
+
+
 @pytest.mark.parametrize(
     "change", [{"has_stamped_fixes": False}, {"fix": [0.0, 0.0]}, {"fix": [68.0, -150.0], "status": -2}]
 )

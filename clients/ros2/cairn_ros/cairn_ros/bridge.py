@@ -26,6 +26,7 @@ from .map_frame import MapFrame
 from .mask_builder import MaskBuilder
 from .mask_publisher import MaskPublisher
 from .path_intent import PathIntent
+from .pauses import PauseTracker
 from .recorder import TopicRecorder
 from .settings import parse_settings
 from .watchdog import Watchdog
@@ -39,6 +40,8 @@ UPDATE_TIMEOUT_FACTOR = 2
 # A stop takes messages until none has arrived for the first time, or for the second time in all.
 STOP_IDLE_S = 0.5
 STOP_RECEPTION_S = 2
+# Before and after that, it empties the middleware's queues, for at most this long in all.
+STOP_BACKLOG_TIMEOUT_S = 60
 # It then waits for the node, until none of them has been stored for this long.
 STOP_PUT_TIMEOUT_S = 5
 
@@ -60,6 +63,7 @@ class Bridge:
         frame = MapFrame(settings.datum_lat, settings.datum_lon, settings.datum_yaw_rad)
         self._intent = PathIntent(self._client, frame, settings)
         self._fixes = FixHistory(settings.max_fix_age_s)
+        self._pauses = PauseTracker()
         self._mask_builder = MaskBuilder(self._client, frame, self._intent, settings)
         self._position_sent_at_s = -math.inf
         self._diagnosed_at_s = self._mask_updated_at_s = time.monotonic()
@@ -76,7 +80,7 @@ class Bridge:
         node.create_subscription(NavSatFix, "gps/fix", self._fixes.add_fix, FIX_QOS)
         node.create_subscription(Path, "plan", self._handle_path, 1)
         self._recorders = [
-            TopicRecorder(node, self._client, frame, settings.map_frame, topic, self._fixes)
+            TopicRecorder(node, self._client, frame, settings.map_frame, topic, self._fixes, self._pauses)
             for topic in settings.observations.values()
         ]
         self._watchdog = Watchdog(self._mask.publisher.topic_name, settings.map_frame)
@@ -85,6 +89,7 @@ class Bridge:
 
     def spin_once(self) -> None:
         self._executor.spin_once(timeout_sec=SPIN_TIMEOUT_S)
+        self._pauses.record_activity()
         settings, now_s = self.settings, time.monotonic()
         if self._watchdog.send_heartbeat():
             self._mask.invalidate_mask()
@@ -99,6 +104,8 @@ class Bridge:
         """Close the mask, and store the messages that have arrived. Return whether the node confirmed them all."""
         self._mask.stop_updates(self.settings.unverified_cost, self.settings.timeout_s)
         self._watchdog.stop_process()
+        deadline_s = time.monotonic() + STOP_BACKLOG_TIMEOUT_S
+        self._take_backlog(deadline_s)
         started_at_s = time.monotonic()
 
         def measure_idle_s(field: str) -> float:
@@ -106,7 +113,8 @@ class Bridge:
 
         while measure_idle_s("received_at_s") < STOP_IDLE_S and time.monotonic() - started_at_s < STOP_RECEPTION_S:
             self._executor.spin_once(timeout_sec=SPIN_TIMEOUT_S)
-        # Messages may remain in the middleware, which does not say how many.
+        is_drained = self._take_backlog(deadline_s)
+        # A publisher that is still active may have sent more.
         is_cut_off = measure_idle_s("received_at_s") < STOP_IDLE_S
         if is_cut_off or any(recorder.count_waiting() for recorder in self._recorders):
             # A service manager may kill the bridge before the last report.
@@ -120,7 +128,18 @@ class Bridge:
         self._answer_result = (["the bridge has stopped"], {})
         self._publish_diagnostics()
         self._diagnostics_publisher.wait_for_all_acked(Duration(seconds=self.settings.timeout_s))
-        return not abandoned_count
+        return is_drained and not abandoned_count
+
+    def _take_backlog(self, deadline_s: float) -> bool:
+        """Return whether each topic's queue in the middleware was empty by the monotonic `deadline_s`."""
+        recorders = self._recorders
+        while recorders := [recorder for recorder in recorders if recorder.take_message()]:
+            # The fixes and the reports of lost messages keep arriving.
+            self._executor.spin_once(timeout_sec=0)
+            if time.monotonic() > deadline_s:
+                self._node.get_logger().error("stopping; ROS holds an unknown number of messages that are not stored")
+                return False
+        return True
 
     def _repeat_step(self, run_step: Callable[[], None]) -> None:
         while True:

@@ -10,6 +10,8 @@ from std_msgs.msg import Header
 
 # An hour at 10 Hz.
 MAX_FIX_COUNT = 36_000
+# A fix whose stamp is this near to its arrival was stamped by the system clock.
+MAX_LATENCY_S = 1
 
 
 @dataclass(frozen=True)
@@ -51,20 +53,23 @@ class FixHistory:
         return self.last_fix if time.monotonic() - self._updated_at_s <= self._max_age_s else None
 
     def find_fix(self, stamp_s: float) -> Fix | None:
-        """Return the fix that is nearest to `stamp_s`, if one is within `max_age_s`. For 0, return the recent fix.
-
-        The receiver may have a clock of its own, so the fixes' arrivals count if none of their stamps is that near.
-        """
+        """Return the fix that is nearest to `stamp_s`, if one is within `max_age_s`. For 0, return the recent fix."""
         if not stamp_s:
             return self.get_recent_fix()
-        for field in ("stamp_s", "arrived_at_s"):
-            nearest, nearest_offset_s = None, self._max_age_s
-            for fix in reversed(self._fixes):
-                offset_s = getattr(fix, field) - stamp_s
-                if abs(offset_s) <= nearest_offset_s:
-                    nearest, nearest_offset_s = fix, abs(offset_s)
-                if offset_s <= 0:
-                    break
-            if nearest:
-                return nearest
-        return None
+        field = "stamp_s" if self._uses_receiver_clock(stamp_s) else "arrived_at_s"
+        nearest, nearest_offset_s = None, self._max_age_s
+        for fix in reversed(self._fixes):
+            offset_s = getattr(fix, field) - stamp_s
+            if abs(offset_s) <= nearest_offset_s:
+                nearest, nearest_offset_s = fix, abs(offset_s)
+            if offset_s <= 0:
+                break
+        return nearest
+
+    def _uses_receiver_clock(self, stamp_s: float) -> bool:
+        """If the receiver's clock differs from the system's, `stamp_s` is by the one whose present is nearer to it."""
+        if not self.last_fix:
+            return False
+        clock_offset_s = self.last_fix.stamp_s - self.last_fix.arrived_at_s
+        age_s = time.time() - stamp_s
+        return abs(clock_offset_s) <= MAX_LATENCY_S or abs(age_s + clock_offset_s) < abs(age_s)

@@ -5,6 +5,7 @@ import math
 import threading
 import time
 from collections import deque
+from collections.abc import Mapping
 from dataclasses import dataclass
 from datetime import datetime, timezone
 from typing import Any
@@ -14,10 +15,12 @@ from geometry_msgs.msg import PointStamped, PolygonStamped
 from rclpy.node import Node, SubscriptionEventCallbacks
 from rclpy.qos import HistoryPolicy, QoSProfile, ReliabilityPolicy
 from rclpy.serialization import serialize_message
+from rclpy.subscription import Subscription
 from shapely.geometry import Point, Polygon
 
 from .fixes import FixHistory, get_stamp_s
 from .map_frame import MapFrame, check_coordinates
+from .pauses import PauseTracker
 from .settings import ObservationTopic
 
 # The memory of the messages that wait for the node. Each counts with its payload and `CAPTURE_OVERHEAD_BYTES`.
@@ -41,7 +44,14 @@ class TopicRecorder:
     """The subscription's callback only queues a message with its time and position. A thread of its own puts it."""
 
     def __init__(
-        self, node: Node, client: Client, frame: MapFrame, frame_name: str, topic: ObservationTopic, fixes: FixHistory
+        self,
+        node: Node,
+        client: Client,
+        frame: MapFrame,
+        frame_name: str,
+        topic: ObservationTopic,
+        fixes: FixHistory,
+        pauses: PauseTracker,
     ) -> None:
         self._logger = node.get_logger()
         self._client = client
@@ -49,6 +59,7 @@ class TopicRecorder:
         self._frame_name = frame_name
         self._topic = topic
         self._fixes = fixes
+        self._pauses = pauses
         self._accepted_at_s = -math.inf
         self.received_at_s = -math.inf
         self.stored_at_s = -math.inf
@@ -70,7 +81,10 @@ class TopicRecorder:
         events.incompatible_type = lambda _: self._record_mismatch(f"its type is not {topic.type}")
         # With KEEP_LAST, the middleware would overwrite the messages of a burst without a report.
         qos = QoSProfile(history=HistoryPolicy.KEEP_ALL, reliability=reliability)
-        node.create_subscription(message_type, topic.topic, self._handle_message, qos, event_callbacks=events)
+        # ROS 2 Humble passes no information with a message.
+        has_info = hasattr(Subscription, "CallbackType")
+        callback = self._handle_message if has_info else lambda message: self._handle_message(message, {})
+        self._subscription = node.create_subscription(message_type, topic.topic, callback, qos, event_callbacks=events)
         threading.Thread(target=self._put_captures, daemon=True).start()
 
     def count_waiting(self) -> int:
@@ -88,6 +102,14 @@ class TopicRecorder:
     def get_values(self) -> dict[str, object]:
         name = self._topic.topic
         return {f"{name}.lost_count": self.lost_count, f"{name}.waiting_count": self.count_waiting()}
+
+    def take_message(self) -> bool:
+        """Queue one message that the middleware holds. Unlike the executor, it returns whether there was one."""
+        with self._subscription.handle:
+            taken = self._subscription.handle.take_message(self._subscription.msg_type, False)
+        if taken:
+            self._handle_message(*taken)
+        return bool(taken)
 
     def abandon_waiting(self) -> int:
         """Count the waiting messages as lost, and return their number."""
@@ -111,13 +133,15 @@ class TopicRecorder:
     def _record_mismatch(self, cause: str) -> None:
         self._subscription_failure = f"the messages of a publisher of {self._topic.topic} are not stored: {cause}"
 
-    def _handle_message(self, message: object) -> None:
+    def _handle_message(self, message: object, info: Mapping[str, Any]) -> None:
         self.received_at_s = time.monotonic()
         if self.received_at_s - self._accepted_at_s < self._topic.min_interval_s:
             return
+        published_at_s = info.get("source_timestamp", 0) / 1e9
+        stamp_s = get_stamp_s(message) or (published_at_s if self._pauses.is_delayed(published_at_s) else 0)
         try:
-            captured_at = datetime.fromtimestamp(get_stamp_s(message) or time.time(), timezone.utc)
-            capture = Capture(serialize_message(message), captured_at, self._locate_message(message))
+            captured_at = datetime.fromtimestamp(stamp_s or time.time(), timezone.utc)
+            capture = Capture(serialize_message(message), captured_at, self._locate_message(message, stamp_s))
         except Exception as error:  # No message may end the bridge.
             return self._record_loss(str(error))
         size_bytes = len(capture.payload) + CAPTURE_OVERHEAD_BYTES
@@ -162,10 +186,10 @@ class TopicRecorder:
             **capture.location,
         )
 
-    def _locate_message(self, message: object) -> dict[str, Any]:
+    def _locate_message(self, message: object, stamp_s: float) -> dict[str, Any]:
         """Return the put's position and footprint: those of a point or polygon, and otherwise the robot's position."""
         if not isinstance(message, PointStamped | PolygonStamped):
-            fix = self._fixes.find_fix(get_stamp_s(message))
+            fix = self._fixes.find_fix(stamp_s)
             if fix is None:
                 raise ValueError("no position fix has arrived within max_fix_age_s of its time")
             return {"lat": fix.lat, "lon": fix.lon, "radius_m": self._topic.radius_m}
