@@ -336,7 +336,10 @@ def test_an_operator_verifies_the_packs_and_declares_an_outage_a_loss(fleet: Fle
     pack = next(archive.glob("packs/*/*.pack"))
     with pack.open("r+b") as file:
         file.write(bytes(1000))
-    assert "1 pack(s) or index(es) were missing or damaged" in north.run_command(CAIRN, "archive", "verify", check=False).stderr
+    assert (
+        "1 pack(s) or index(es) were missing or damaged"
+        in north.run_command(CAIRN, "archive", "verify", check=False).stderr
+    )
     wait_for_packed_count(north, 3)
 
     archive.rename(fleet.directory / "unmounted")

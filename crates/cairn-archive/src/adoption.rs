@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use cairn_store::{PackEntry, Store, StoreError, StoredPack, scan_pack};
 
 use crate::bucket::{Bucket, BucketError};
+use crate::checked_contents::CheckedContents;
 use crate::damage_markers::list_marked_packs;
 use crate::objects::{ListedPack, format_index_name, list_packs};
 use crate::pack_index::decode_index;
@@ -68,8 +69,8 @@ pub fn adopt_packs(reader: &BucketReader, store: &Store) -> Result<()> {
     })
 }
 
-/// Schedules a check, which indexes its records, of each pack that the index lacks, or that was damaged and is intact again.
-pub fn register_packs(reader: &BucketReader, store: &Store) -> Result<()> {
+/// Schedules a check, which indexes its records, of each pack that the index lacks, or that was damaged and has changed.
+pub fn register_packs(reader: &BucketReader, store: &Store, checked: &CheckedContents) -> Result<()> {
     reader.confirm_location()?;
     let is_indexed =
         |hash: &_| Ok::<_, StoreError>(store.find_pack_by_hash(hash)?.is_some() && !store.is_pack_damaged(hash)?);
@@ -77,7 +78,7 @@ pub fn register_packs(reader: &BucketReader, store: &Store) -> Result<()> {
     for pack in listing.packs {
         let Some(size_bytes) = pack.size_bytes else { continue };
         let is_damaged = store.is_pack_damaged(&pack.hash)?;
-        if is_damaged && reader.bucket.hash_object(&pack.get_name()) != Ok(pack.hash) {
+        if is_damaged && !reader.bucket.hash_object(&pack.get_name()).is_ok_and(|it| checked.is_new(&pack.hash, &it)) {
             continue;
         }
         let index_hash = pack.index_hashes.first().copied().unwrap_or(StoredPack::NO_INDEX_HASH);

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use crate::adoption::{adopt_packs, register_packs};
 use crate::binding::{read_bindings, write_binding};
 use crate::bucket::{Bucket, BucketError};
+use crate::checked_contents::CheckedContents;
 use crate::claim::{ClaimError, Connection, Owner, connect_location, find_bound_claim};
 use crate::hidden_packs::OpenDirectory;
 use crate::manifests::{ManifestFile, read_newest_manifest, upload_manifest};
@@ -39,6 +40,7 @@ pub struct Archive {
     pub(crate) settings: ArchiveSettings,
     /// Held by the one thread that frees local copies.
     pub(crate) release_lock: Mutex<()>,
+    pub(crate) checked_contents: CheckedContents,
     open_directory: Mutex<Option<OpenDirectory>>,
     announced_outage: Mutex<Option<Outage>>,
 }
@@ -48,8 +50,8 @@ impl Archive {
     pub fn new(store: Store, bucket: Bucket, settings: ArchiveSettings) -> Self {
         let reader = Arc::new(BucketReader::new(bucket));
         store.set_pack_reader(reader.clone());
-        let (release_lock, open_directory, announced_outage) = Default::default();
-        Self { store, reader, settings, release_lock, open_directory, announced_outage }
+        let (release_lock, checked_contents, open_directory, announced_outage) = Default::default();
+        Self { store, reader, settings, release_lock, checked_contents, open_directory, announced_outage }
     }
 
     pub(crate) fn format_location(&self) -> String {
@@ -108,6 +110,13 @@ impl Archive {
         Ok(connection)
     }
 
+    /// Notices an outage and its end while the thread that calls [`Self::connect_location`] has been busy for `interval`.
+    pub fn probe_location(&self, interval: Duration) -> Result<()> {
+        let error = self.reader.probe_location(interval);
+        self.announce_outage()?;
+        error.map_or(Ok(()), |error| Err(anyhow::anyhow!(error)))
+    }
+
     /// Tells the store's listener which payloads cannot be read, if that has changed.
     pub(crate) fn announce_outage(&self) -> Result<()> {
         let mut announced_outage = self.announced_outage.lock();
@@ -122,7 +131,7 @@ impl Archive {
     /// Lists the archive for packs that the index has dropped or overlooked. Their checks index them.
     pub fn register_packs(&self) -> Result<()> {
         if self.store.read_archive_state()?.is_synchronized {
-            register_packs(&self.reader, &self.store)
+            register_packs(&self.reader, &self.store, &self.checked_contents)
         } else {
             Ok(())
         }
@@ -190,6 +199,7 @@ impl Archive {
         if is_location_lost {
             self.bind_location(None)?;
         }
+        self.checked_contents.record_loss();
         self.announce_outage()?;
         tracing::error!(is_location_lost, removed_count, "an operator has declared the unreadable packs lost");
         Ok(removed_count)

@@ -8,6 +8,7 @@ mod adoption;
 mod archive;
 mod binding;
 mod bucket;
+mod checked_contents;
 mod claim;
 mod damage_markers;
 mod directory;

@@ -36,6 +36,8 @@ pub struct BucketReader {
     connection: Mutex<Option<Connection>>,
     /// Why the last attempt to connect failed.
     connection_error: Mutex<Option<String>>,
+    /// When the last attempt to connect or probe ended, and why that probe failed.
+    last_probe: Mutex<(Instant, Option<String>)>,
     has_failed_confirmation: AtomicBool,
     suspects: Mutex<HashSet<Hash>>,
     pending_reads: Mutex<PendingReads>,
@@ -47,6 +49,7 @@ impl BucketReader {
             bucket,
             connection: Mutex::default(),
             connection_error: Mutex::default(),
+            last_probe: Mutex::new((Instant::now(), None)),
             has_failed_confirmation: false.into(),
             suspects: Mutex::default(),
             pending_reads: Mutex::new(PendingReads { count: 0, progress_at: Instant::now() }),
@@ -56,14 +59,33 @@ impl BucketReader {
     /// Takes the result of an attempt to connect. After a failure, reads fail without a request.
     pub fn set_connection(&self, result: Result<Connection, String>) {
         *self.connection_error.lock() = result.map(|connection| *self.connection.lock() = Some(connection)).err();
+        *self.last_probe.lock() = (Instant::now(), None);
+    }
+
+    /// Confirms the location, unless an attempt to connect or a probe has ended within `interval`. Returns the error of
+    /// the last probe, which acts like one of [`Self::set_connection`].
+    pub fn probe_location(&self, interval: Duration) -> Option<String> {
+        let started_at = Instant::now();
+        let is_due = self.last_probe.lock().0.elapsed() >= interval;
+        let result = is_due.then(|| self.confirm_location().or_else(|_| self.confirm_location()));
+        let mut last_probe = self.last_probe.lock();
+        if let Some(result) = result.filter(|_| last_probe.0 <= started_at) {
+            *last_probe = (Instant::now(), result.err().map(|error| error.to_string()));
+        }
+        last_probe.1.clone()
+    }
+
+    fn get_location_error(&self) -> Option<String> {
+        let connection_error = self.connection_error.lock().clone();
+        connection_error.or_else(|| self.last_probe.lock().1.clone())
     }
 
     pub fn is_location_failing(&self) -> bool {
-        self.connection_error.lock().is_some()
+        self.get_location_error().is_some()
     }
 
     pub fn is_connected(&self) -> bool {
-        self.connection.lock().is_some() && !self.is_location_failing()
+        !self.is_location_failing() && self.connection.lock().is_some()
     }
 
     /// Succeeds only if the location is readable now, and is this station's archive.
@@ -105,7 +127,7 @@ impl BucketReader {
     }
 
     fn start_read(&self) -> Result<(), String> {
-        self.connection_error.lock().clone().map_or(Ok(()), Err)?;
+        self.get_location_error().map_or(Ok(()), Err)?;
         let mut pending = self.pending_reads.lock();
         if pending.count == 0 {
             pending.progress_at = Instant::now();

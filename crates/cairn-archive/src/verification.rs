@@ -120,7 +120,8 @@ impl Archive {
         let bucket = &self.reader.open_for_writing()?;
         let bytes = read_pack(bucket, &stored.hash)?;
         let entries = scan_pack(&bytes).entries;
-        if blake3::hash(&bytes) != stored.hash {
+        let content_hash = blake3::hash(&bytes);
+        if content_hash != stored.hash {
             if bytes.is_empty() {
                 ensure!(
                     self.reader.is_range_lost(&name, 1),
@@ -133,6 +134,7 @@ impl Archive {
             }
             let clamp = |offset: u64| bytes.len().min(offset as usize);
             self.remove_damaged_payloads(pack, |range| Ok(bytes.slice(clamp(range.start)..clamp(range.end))))?;
+            self.checked_contents.insert_content(stored.hash, content_hash);
             return Ok(None);
         }
         // A server that showed no pack a moment ago may have the index too.
@@ -150,7 +152,12 @@ impl Archive {
         pack: &IndexedPack,
         read_range: impl Fn(Range<u64>) -> Result<Bytes, String>,
     ) -> Result<()> {
+        // Reads may already have removed every payload.
+        let was_damaged = self.store.is_pack_damaged(&pack.stored.hash)?;
         let removed_count = self.store.handle_damaged_pack(pack.number, read_range)?;
+        if removed_count > 0 || !was_damaged {
+            self.checked_contents.record_loss();
+        }
         let name = format_pack_name(&pack.stored.hash);
         tracing::error!(name, removed_count, "a pack is missing, altered or unreadable");
         Ok(())

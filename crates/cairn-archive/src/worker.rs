@@ -1,4 +1,5 @@
-//! The archive's three threads. One connects, uploads and frees local copies, one verifies packs, and one lists them.
+//! The archive's four threads. One connects, uploads and frees local copies, one verifies packs, one lists them, and one
+//! probes the location while the first is busy.
 //!
 //! Each task keeps its own error, so that the failure of one neither stops nor hides another.
 
@@ -20,6 +21,9 @@ const STEP_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// An idle station notices an outage within this time.
 const CONNECTION_INTERVAL: Duration = Duration::from_secs(10);
+/// A busy station probes its location after this time without an attempt to connect, because an upload can hang for minutes.
+const PROBE_INTERVAL: Duration = Duration::from_secs(12);
+const PROBE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Each attempt lists the whole archive.
 const MAX_ADOPTION_RETRY_DELAY: Duration = Duration::from_secs(3600);
 /// How often the archived copy of an unchanged manifest is verified.
@@ -43,6 +47,7 @@ pub struct NodeCallbacks {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Task {
     Connection,
+    Probe,
     Claim,
     LossDeclaration,
     Adoption,
@@ -211,7 +216,6 @@ impl Uploader {
 /// The state of the thread that looks for packs which have reappeared. The time to find one grows with its absence.
 struct Lister {
     timer: TaskTimer,
-    damaged_object_count: u32,
     /// The earliest time of the next listing, which bounds their cost in a large archive.
     allowed_at: Instant,
 }
@@ -219,14 +223,13 @@ struct Lister {
 impl Lister {
     fn new() -> Self {
         let timer = TaskTimer::new(Task::Listing, MIN_LISTING_INTERVAL, MAX_ADOPTION_RETRY_DELAY);
-        Self { timer, damaged_object_count: 0, allowed_at: Instant::now() }
+        Self { timer, allowed_at: Instant::now() }
     }
 
     fn run_step(&mut self, shared: &Shared) {
         let (started_at, archive) = (Instant::now(), &shared.archive);
-        let count = archive.store.count_damaged_objects().unwrap_or(self.damaged_object_count);
         let is_failing = !archive.reader.is_connected();
-        if std::mem::replace(&mut self.damaged_object_count, count) != count || is_failing {
+        if archive.checked_contents.take_new_loss() || is_failing {
             (self.timer.interval, self.timer.due_at) = (MIN_LISTING_INTERVAL, started_at);
         }
         if is_failing || started_at < self.allowed_at.max(self.timer.due_at) {
@@ -279,6 +282,11 @@ impl ArchiveWorker {
         let mut lister = Lister::new();
         worker.spawn_thread("cairn-listing", move |shared| {
             lister.run_step(shared);
+            false
+        })?;
+        let mut timer = TaskTimer::new(Task::Probe, PROBE_POLL_INTERVAL, PROBE_POLL_INTERVAL);
+        worker.spawn_thread("cairn-probe", move |shared| {
+            shared.run_if_due(&mut timer, |archive| archive.probe_location(PROBE_INTERVAL));
             false
         })?;
         Ok(worker)

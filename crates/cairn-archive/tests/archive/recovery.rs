@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cairn_archive::{ArchiveSettings, ManifestFile};
 use cairn_model::storage::Unreadable;
@@ -71,6 +72,27 @@ fn a_pack_that_was_missing_altered_or_unreadable_is_served_once_it_is_intact_aga
         assert!(disk.notices.try_iter().any(is_recovery), "{damage}");
         assert_eq!(station.store.count_damaged_objects().unwrap(), 1, "{damage}");
     }
+}
+
+#[test]
+fn a_missing_pack_that_returns_with_one_bad_record_serves_the_others() {
+    let (disk, objects, backup) = (Disk::new(STATION), create_objects(), InMemory::new());
+    let station = Station::open(&disk, &objects);
+    station.receive_samples(0..4);
+    station.pack_everything();
+    let name = list_names(&objects.inner, ".pack").remove(0);
+    copy_object(&objects.inner, &backup, &name);
+    delete_object(&objects.inner, &name);
+    station.verify_packs().unwrap();
+    assert_eq!(list_corrupted(&disk), [0, 1, 2, 3]);
+
+    edit_object(&backup, &name, |bytes| *bytes.last_mut().unwrap() ^= 1);
+    copy_object(&backup, &objects.inner, &name);
+    station.archive.register_packs().unwrap();
+    check_due_packs(&station);
+    station.check_samples(0..3);
+    station.archive.register_packs().unwrap();
+    assert_eq!(station.store.summarize_checks().unwrap().due_count, 0);
 }
 
 #[test]
@@ -166,6 +188,21 @@ fn an_outage_names_the_payloads_that_cannot_be_read_also_after_a_restart() {
     station.connect_archive().unwrap();
     station.verify_packs().unwrap();
     assert_eq!(take_last_unreadable(&disk), Some(Unreadable::default()));
+}
+
+#[test]
+fn a_probe_announces_an_outage_and_its_end_without_an_attempt_to_connect() {
+    let (disk, objects) = (Disk::new(STATION), create_objects());
+    let station = Station::open(&disk, &objects);
+    station.pack_separately([0]);
+    objects.set_faults(|| Fault::RequestLost);
+    station.archive.probe_location(Duration::MAX).unwrap();
+    station.archive.probe_location(Duration::ZERO).unwrap_err();
+    assert_eq!(take_last_unreadable(&disk), Some(Unreadable::AllExcept(create_set([]))));
+    objects.set_faults(|| Fault::None);
+    station.archive.probe_location(Duration::ZERO).unwrap();
+    assert_eq!(take_last_unreadable(&disk), Some(Unreadable::default()));
+    station.check_samples([0]);
 }
 
 #[test]
