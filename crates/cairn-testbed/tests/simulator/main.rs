@@ -8,6 +8,7 @@ mod faults;
 mod fixture;
 mod idle_senders;
 mod links;
+mod open_failures;
 mod planner;
 mod recall_floor;
 mod relay;
