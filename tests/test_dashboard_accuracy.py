@@ -211,6 +211,8 @@ def test_an_area_with_a_hazard_is_not_grey(page: Page, survey: Survey, node: str
     survey.put_hole("rover", **fields)
     open_area(page, survey.nodes[node])
     expect(page.locator("#map-observations .hazard")).to_have_count(1)
+    # The areas' colours come from another request, which may have preceded the hazard's arrival.
+    expect(page.locator("#map-areas .age-none")).to_have_count(1)
     expect(page.locator("#map-areas .age-none")).to_have_attribute("data-area", "birch")
 
 
