@@ -193,7 +193,6 @@ fn station_behind_a_link_at_a_thousandth_of_its_rate_is_a_relay_target() {
 }
 
 #[test]
-#[should_panic(expected = "the upload was dropped")]
 fn upload_that_a_pass_left_unacknowledged_goes_on_the_overlapping_pass() {
     let mut robot = Harness::new(ROBOT);
     robot.store_in_custody(0);
@@ -207,7 +206,6 @@ fn upload_that_a_pass_left_unacknowledged_goes_on_the_overlapping_pass() {
 }
 
 #[test]
-#[should_panic(expected = "the range waits")]
 fn satellite_sends_a_range_in_custody_on_a_station_link_that_was_already_open() {
     let mut satellite = Harness::new(SATELLITE);
     [STATION, ROBOT].into_iter().for_each(|peer| satellite.open_link(peer));
