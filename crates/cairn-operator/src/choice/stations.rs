@@ -216,13 +216,16 @@ impl Scheduler<'_> {
             *first = if can_join { joined } else { *first };
             can_join
         });
-        let (slew_s, origin_s) = (self.problem.limits.get_slew_s(), self.problem.period_s.start);
+        let slew_s = self.problem.limits.get_slew_s();
         for index in 0..feeders.len() {
-            let row = &self.problem.windows[feeders[index].contact.row_index];
+            let Feeder { contact, station, .. } = feeders[index];
+            // The table's window opens later than its row if a contact of the previous plan is finishing.
+            let windows = &self.table.stations[station].windows;
+            let started = &windows[..windows.partition_point(|window| window.start_s <= contact.start_s)];
+            let window = started.iter().rfind(|window| window.row_index == contact.row_index).unwrap_or(&contact);
             let earliest_s = index.checked_sub(1).map_or(0, |previous| feeders[previous].contact.end_s + slew_s);
             let latest_s = feeders.get(index + 1).map_or(self.table.duration_s, |next| next.contact.start_s - slew_s);
-            let earliest_s = earliest_s.max((row.start_s - origin_s).ceil() as i32);
-            let latest_s = latest_s.min((row.end_s - origin_s) as i32);
+            let (earliest_s, latest_s) = (earliest_s.max(window.start_s), latest_s.min(window.end_s));
             let feeder = &mut feeders[index];
             for [start_step_s, end_step_s] in [[-1, 0], [0, 1]] {
                 let steps = std::iter::successors(Some(feeder.contact), |last| {

@@ -361,3 +361,40 @@ fn satellite_that_is_always_visible_gets_even_robot_contacts_and_one_feeder_cont
     assert!(choice.long_gaps.is_empty() && choice.groups[0].min_duty_cycle > 0.219, "{:?}", choice.groups);
     assert_eq!(list_rows(&choice.contacts, FIRST_STATION), [windows[2]]);
 }
+
+/// Each of `antenna_count` antennas is finishing a contact at a revision, while other satellites are visible.
+/// Returns how many contacts the station has at once.
+fn count_contacts_after_revision(antenna_count: u16) -> usize {
+    let survey = Survey::new();
+    let build_row = |satellite_index, start_s, end_s| ContactRow {
+        start_s,
+        end_s,
+        node_a: NodeId(FIRST_STATION),
+        node_b: NodeId(FIRST_SATELLITE.0 + satellite_index),
+        ..ContactRow::from_rates(2.0, 2.0)
+    };
+    let finished_s = 1000.0 + survey.limits.min_contact_s / 2.0;
+    let previous = Vec::from_iter((0..antenna_count).map(|index| build_row(index, 500.0, finished_s)));
+    let mut windows = previous.clone();
+    windows.extend((antenna_count..2 * antenna_count).map(|index| build_row(index, 900.0, 1800.0)));
+    windows.push(ContactRow { node_a: NodeId(0), ..build_row(antenna_count, 2000.0, 2600.0) });
+    let limits = Limits { station_antennas: antenna_count.into(), ..survey.limits };
+    let problem = Problem::new([&survey.robots[..1], &survey.stations[..1]], &windows, 1000.0..HOUR_S, limits);
+    let mut rows =
+        list_rows(&choose_plan(&Problem { previous: &previous, ..problem }).unwrap().contacts, FIRST_STATION);
+    assert_eq!(rows.len(), previous.len(), "{rows:?}");
+    rows.extend(&previous);
+    let count_open = |time_s| rows.iter().filter(|row| (row.start_s..row.end_s).contains(&time_s)).count();
+    rows.iter().map(|row| count_open(row.start_s)).max().unwrap()
+}
+
+#[test]
+fn revision_waits_for_the_finishing_contact_of_one_antenna() {
+    assert_eq!(count_contacts_after_revision(1), 1);
+}
+
+#[test]
+#[should_panic(expected = "the revision has overbooked two antennas")]
+fn revision_waits_for_the_finishing_contacts_of_several_antennas() {
+    assert_eq!(count_contacts_after_revision(2), 2, "the revision has overbooked two antennas");
+}
