@@ -288,6 +288,22 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the retraction of another id hides the summary")]
+    fn a_retraction_hides_no_summary_that_shares_only_16_bits_of_its_id() {
+        let item = create_item(2, 0.0, 0.5);
+        let count_known = |retracted_prefix| {
+            let (mut fleet, region) = (create_fleet(), item.cells.iter().collect::<Region>());
+            fleet.model.kinds[0].is_distinct = false;
+            fleet.retractions.id_prefixes.insert(retracted_prefix);
+            let mut known = KnownCoverage::new(&region, &fleet, NodeId(0), 0, UploadGap::default());
+            known.add_summary(&Summary::from_item(&item).unwrap(), None);
+            known.compute_amounts()[0].known.observation_count
+        };
+        assert_eq!([item.id_prefix, item.id_prefix ^ 1 << 48].map(count_known), [0, 1]);
+        assert_eq!(count_known(item.id_prefix ^ 1 << 47), 1, "the retraction of another id hides the summary");
+    }
+
+    #[test]
     fn a_missing_hazard_that_covers_no_cell_of_the_region_lowers_the_recall() {
         let mut fleet = create_fleet();
         fleet.model.kinds[0].is_distinct = true;

@@ -4,6 +4,7 @@ mod claims;
 mod damage;
 mod faulty_objects;
 mod fixture;
+mod hidden_packs;
 mod outages;
 mod recovery;
 mod search;

@@ -1,4 +1,5 @@
 mod last_copies;
+mod staging;
 
 use cairn_model::fleet::NodeId;
 use cairn_model::grid::{Cell, Position};

@@ -55,6 +55,10 @@ pub struct Harness {
     pub now: Timestamp,
     /// What the node has sent since the test last cleared it, or opened a link.
     pub sent: Vec<Message>,
+    /// By peer: what [`Self::take_sent`] has yet to return.
+    outboxes: BTreeMap<NodeId, Vec<Bytes>>,
+    /// Whether the disk answers [`Action::Load`], with the items of [`create_item`].
+    pub answers_loads: bool,
     pub close_reason: Option<String>,
     pub entries: BTreeMap<Bytes, Bytes>,
     pub held: AliasSet,
@@ -75,6 +79,8 @@ impl Harness {
             node: Node::new(config.clone(), RestoredState::default(), START),
             now: START,
             sent: Vec::new(),
+            outboxes: BTreeMap::new(),
+            answers_loads: false,
             close_reason: None,
             entries: BTreeMap::new(),
             held: AliasSet::new(),
@@ -111,10 +117,16 @@ impl Harness {
         self.node.poll_actions(self.now, &mut actions);
         for action in actions {
             match action {
-                Action::Send { bytes, .. } => self.sent.extend(Message::parse(bytes).unwrap()),
+                Action::Send { peer, bytes, .. } => {
+                    self.outboxes.entry(peer).or_default().push(bytes.clone());
+                    self.sent.extend(Message::parse(bytes).unwrap());
+                }
                 Action::WriteHeaders { id, .. } => {
                     self.pass_event(Event::HeadersWritten { id, result: Some(Default::default()) })
                 }
+                Action::Load { aliases } if self.answers_loads => self.pass_event(Event::Loaded {
+                    items: aliases.iter().map(|alias| create_item(alias.sequence)).collect(),
+                }),
                 Action::CloseLink { reason, .. } => self.close_reason = Some(reason),
                 Action::Commit(transaction) => {
                     for (key, value) in transaction.entries {
@@ -145,6 +157,12 @@ impl Harness {
                 _ => {}
             }
         }
+    }
+
+    /// Returns what the node has sent to `peer` since the last call.
+    pub fn take_sent(&mut self, peer: NodeId) -> Vec<Message> {
+        let outbox = self.outboxes.remove(&peer).unwrap_or_default();
+        outbox.into_iter().filter_map(|bytes| Message::parse(bytes).unwrap()).collect()
     }
 
     pub fn advance_clock(&mut self, duration_ms: i64) {

@@ -10,6 +10,7 @@ mod eviction;
 mod fixtures;
 pub mod harness;
 mod manifest_order;
+mod open_bugs;
 mod peer_input;
 mod placement;
 mod planner;

@@ -106,3 +106,30 @@ fn a_full_satellite_does_not_fetch_the_history_that_it_has_deleted() {
     fleet.run_pass(STATION, SATELLITE, 120);
     assert!(fleet.traffic[&(STATION, SATELLITE)].header_count < 4000, "{:?}", fleet.traffic[&(STATION, SATELLITE)]);
 }
+
+/// Returns how many headers of a flood a robot with space for `header_count` stores, and deletes in its next write.
+/// A watch between the two writes reports them as new, and the next one as removed.
+fn count_transient_headers(header_count: u64) -> usize {
+    let mut fleet = TestFleet::new();
+    fleet.set_capacity(ROVER, header_count);
+    fleet.set_interest(ROVER, 0, Some(0));
+    flood_station(&mut fleet);
+    fleet.open_link(STATION, ROVER);
+    let mut tables = [(); 3].map(|()| fleet.get_node(ROVER).headers.clone());
+    let mut transient_count = 0;
+    for _ in 0..60 {
+        fleet.run_seconds(1);
+        tables.rotate_left(1);
+        tables[2] = fleet.get_node(ROVER).headers.clone();
+        transient_count += tables[1].difference(&tables[0]).filter(|alias| !tables[2].contains(alias)).count();
+    }
+    assert!(tables[2].len() > 1000, "{} headers have arrived", tables[2].len());
+    transient_count
+}
+
+#[test]
+#[should_panic(expected = "headers were stored and deleted at once")]
+fn a_full_table_stores_no_header_that_its_next_write_deletes() {
+    assert_eq!(count_transient_headers(100_000), 0);
+    assert_eq!(count_transient_headers(4000), 0, "headers were stored and deleted at once");
+}
