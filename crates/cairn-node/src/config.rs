@@ -276,11 +276,12 @@ impl Config {
     }
 }
 
-/// Appends each key and string in `value` that is long enough to be a secret, wherever a mistake has put it.
+/// Appends each key, string and integer in `value` that is long enough to be a secret, wherever a mistake has put it.
 fn collect_secrets(value: &DeValue, secrets: &mut Vec<String>) {
     let mut add_text = |text: &str| secrets.extend((text.len() >= MIN_TOKEN_LENGTH).then(|| text.to_owned()));
     match value {
         DeValue::String(text) => add_text(text),
+        DeValue::Integer(digits) => add_text(digits.as_str()),
         DeValue::Array(entries) => entries.iter().for_each(|entry| collect_secrets(entry.get_ref(), secrets)),
         DeValue::Table(table) => {
             table.keys().for_each(|key| add_text(key.get_ref()));
@@ -386,6 +387,13 @@ tokens = [{ secret = "0123456789abcdef", scope = "write" }]
             let message = format!("{:#}", Config::parse(&text.replace("SECRET", "0123456789abcdef")).unwrap_err());
             assert!(message.contains("line 7") && !message.contains("0123456789abcdef"), "{message}");
         }
+    }
+
+    #[test]
+    fn error_does_not_quote_a_secret_of_digits_without_quotes() {
+        let text = MINIMAL.replace("\"0123456789abcdef\"", "1234567890123456789");
+        let message = format!("{:#}", Config::parse(&text).unwrap_err());
+        assert!(message.contains("expected a string") && !message.contains("1234567890123456789"), "{message}");
     }
 
     #[test]
