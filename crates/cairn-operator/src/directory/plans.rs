@@ -42,7 +42,7 @@ impl Operator {
     }
 
     /// Returns the plan in which `contacts` apply from [`find_file_start`]. The previous plan's contacts between `now` and
-    /// then are kept, so that next week's plan does not cancel this week's. Without `start_at`, a link between stations
+    /// then are kept, so that next week's plan does not cancel this week's. Without `start_at`, a permanent link
     /// that begins earlier applies from its own start.
     pub fn draft_plan(
         &self,

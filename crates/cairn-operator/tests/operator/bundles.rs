@@ -216,6 +216,19 @@ fn mismatched_or_truncated_bundle_is_refused() {
 }
 
 #[test]
+fn permanent_link_of_a_robot_does_not_start_a_future_plan() {
+    let (_directory, mut operator) = create_fleet();
+    operator.set_plan(&build_contacts(0..100)).unwrap();
+    let year_ms = 365 * 86_400_000;
+    let link =
+        Contact { start_at: -year_ms, end_at: year_ms, node_a: STATION, node_b: ROBOT, ..build_contacts(0..1)[0] };
+    let contacts = [vec![link], build_contacts(60..70)].concat();
+    let draft = operator.draft_plan(None, &contacts, 20 * 60_000, QueuedPlans::KeepUnlessOverlapped);
+    operator.sign_plan(draft.unwrap()).unwrap();
+    assert_eq!(operator.list_contacts().unwrap(), [vec![link], build_contacts(20..70)].concat());
+}
+
+#[test]
 fn future_plan_keeps_the_contacts_until_it_starts() {
     let (_directory, mut operator) = create_fleet();
     operator.set_plan(&build_contacts(0..100)).unwrap();
