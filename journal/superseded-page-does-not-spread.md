@@ -1,11 +1,16 @@
-# A retraction that an old backup superseded does not spread
+# A retraction that an old backup superseded did not spread
 
-Found by the second core tester, a model, on real processes of 0.3.0. **Not fixed.**
+Found by the second core tester, a model, on real processes of 0.3.0.
 
-**How it shows.** A bundle from a restored backup enters the fleet while a robot is between passes. The robot never gets the retraction that the backup lacks, although its station applies it. That lasts until the operator pulls and publishes.
+**How it showed.** A bundle from a restored backup entered the fleet while a robot was between passes. The robot never got the retraction that the backup lacked, although its station applied it. That lasted until the operator pulled and published.
 
-**Cause.** Only the highest version of a page travels. A superseded page stays in the assembler of each node that had it.
+**Cause.** Only the highest version of a page travelled. A superseded page stayed in the assembler of each node that had it.
 
-**A fix to try.** The table of records could hold several versions of a page, as it does for incarnations, with the driver naming those that still change the merge. A node of 0.3.0 would not request the lower versions.
+**Fix.** The driver names the superseded pages that still change the merge. The core sends each once on every link, ahead of its announcement, and hands any other authentic version of a known page to the driver.
+Announcing the lower versions was rejected: a receiver cannot tell them from those of a peer that is merely behind.
 
-**Test.** `tests/cases/old_backup_undoes_retraction.py`, which is expected to fail.
+Where two directories have given one index to different nodes, the lower version wins the merge. A node that is installed late from an abandoned directory could so displace one in service. It therefore relays nothing while the highest version gives its index to another node.
+
+**Tests.** `superseded_page_is_sent_once_on_every_link_ahead_of_the_announcement`, `lower_version_of_a_page_reaches_the_driver_if_it_is_authentic`, `relayed_pages_give_a_node_every_change_that_it_has_missed`, `node_does_not_relay_the_page_that_would_win_it_the_index_of_another`, and `tests/cases/old_backup_undoes_retraction.py`.
+
+**Cost.** About 9 KB per such page on every link, in each direction, until the operator has pulled and published. A change that only one installed bundle has reaches the fleet also if its version is the lower one. Nodes of 0.3.0 neither take nor relay these pages.

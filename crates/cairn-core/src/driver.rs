@@ -313,8 +313,8 @@ pub enum Action {
         request: RetiredRequest,
         selection: RetiredSelection,
     },
-    /// A verified operator record for this node is new, or was restored at the start. The driver decodes it, and
-    /// reports `FleetChanged` or `PlanChanged`.
+    /// A verified operator record for this node is new, is another version of a known one, or was restored at the start.
+    /// The driver decodes it, and reports `FleetChanged` or `PlanChanged`.
     ApplyOperatorRecord(Record),
 }
 

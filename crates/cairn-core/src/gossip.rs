@@ -147,7 +147,11 @@ pub fn repeat_requests(link: &mut Link, mut keys: Vec<RecordKey>, audit: ClaimAu
 pub fn send_requested_records(records: &RecordTable, link: &mut Link, requested: &RecordList) {
     let keys = requested.entries.iter().take(ANNOUNCEMENT_ENTRY_COUNT).map(RecordVersion::key);
     let ranked_keys: BTreeSet<_> = keys.map(|key| (spec::get_travel_rank(key), key)).collect();
-    for record in ranked_keys.into_iter().flat_map(|(_, key)| records.iter_versions(key)) {
+    send_records(link, ranked_keys.into_iter().flat_map(|(_, key)| records.iter_versions(key)));
+}
+
+pub fn send_records<'a>(link: &mut Link, records: impl IntoIterator<Item = &'a Record>) {
+    for record in records {
         link.send_bulk(Message::Record(record.as_bytes().clone()).into_bytes());
     }
 }

@@ -17,6 +17,7 @@ use crate::context::Context;
 use crate::dispatch::{clock, fleet, headers, links, offers, storage, views};
 use crate::driver::{Action, BudgetStatus, Event, Intent, JobRunner, RequestError, RequestId, Transfer};
 use crate::durability::archive::{Archive, RestoredArchive};
+use crate::gossip::send_records;
 use crate::inventory::StoredRange;
 use crate::persistence::EntryKey;
 use crate::progress::Outlook;
@@ -162,6 +163,16 @@ impl Node {
         let is_membership_page =
             |action: &mut Action| matches!(action, Action::ApplyOperatorRecord(page) if page.key.is_membership_page());
         self.services.actions.extract_if(.., is_membership_page).collect()
+    }
+
+    /// Names the lower versions of the manifest's pages that are still in force, because the highest ones are from an old
+    /// backup. No peer requests a lower version, so each is sent once on every link, ahead of the first announcement.
+    pub fn set_superseded_pages(&mut self, pages: Vec<Record>) {
+        let services = &mut self.services;
+        let previous = std::mem::replace(&mut services.superseded_pages, pages);
+        for link in services.links.iter_mut() {
+            send_records(link, services.superseded_pages.iter().filter(|page| !previous.contains(page)));
+        }
     }
 
     /// Appends the actions that earlier calls caused.

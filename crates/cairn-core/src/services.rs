@@ -44,6 +44,8 @@ pub struct Services {
     pub eviction: Eviction,
     pub records: RecordTable,
     pub unverified_records: UnverifiedRecords,
+    /// See [`crate::Node::set_superseded_pages`].
+    pub superseded_pages: Vec<Record>,
     pub ledger: ReceiptLedger,
     pub links: LinkTable,
     pub deliveries: Deliveries,
@@ -89,6 +91,7 @@ impl Services {
             eviction: Eviction::default(),
             records: RecordTable::default(),
             unverified_records: UnverifiedRecords::default(),
+            superseded_pages: Vec::new(),
             ledger,
             links: LinkTable::default(),
             deliveries: Deliveries::default(),
@@ -243,6 +246,16 @@ impl Services {
             link.send_bulk(Message::Record(newer.as_bytes().clone()).into_bytes());
         }
         let is_newer = self.records.is_new(&record);
+        if key.kind == RecordKind::OPERATOR && !is_newer {
+            // The version in the table may be from an old backup, and lack changes that this one has.
+            if current != Some(&record)
+                && spec::is_addressed_to(key, self.context.id(), self.context.role)
+                && spec::is_authentic(&self.context, &record)
+            {
+                self.actions.push(Action::ApplyOperatorRecord(record));
+            }
+            return None;
+        }
         let is_own = key.author == self.context.id();
         let is_peer_demand = key.kind == RecordKind::DEMAND && key.author == peer;
         if !(is_newer || is_own || is_peer_demand) || self.records.has_expired(&self.context, key, record.version) {

@@ -100,6 +100,7 @@ impl Driver {
             replies: HashMap::new(),
             next_request: 0,
         };
+        driver.update_superseded_pages();
         driver.perform_actions();
         driver.update_area_intents();
         driver.prepare_areas();
@@ -420,6 +421,7 @@ impl Driver {
             self.handle.store.set_fleet(fleet.clone());
             self.update_snapshot(|snapshot, _| (snapshot.fleet, snapshot.manifest_number) = (fleet.clone(), number));
             self.handle_event(Event::FleetChanged { fleet });
+            self.update_superseded_pages();
             self.update_area_intents();
             self.prepare_areas();
         }
@@ -430,6 +432,12 @@ impl Driver {
             self.update_snapshot(|snapshot, _| (snapshot.plan, snapshot.plan_number) = (plan.clone(), number));
             self.handle_event(Event::PlanChanged { plan });
         }
+    }
+
+    /// A superseded page can arrive without any transaction, so it is saved here too.
+    fn update_superseded_pages(&mut self) {
+        self.assembler.save_superseded_pages();
+        self.node.set_superseded_pages(self.assembler.get_pages().list_relayed_pages(self.handle.id));
     }
 
     /// Declares again each intent whose area the manifest has redrawn. No client awaits the results.

@@ -22,6 +22,7 @@ use crate::services::Services;
 pub fn open_link(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeId, peer_role: Role) {
     services.links.insert(Link::new(&services.context, peer, peer_role));
     clock::send_reading(&mut services.links[peer], services.context.now, false);
+    gossip::send_records(&mut services.links[peer], &services.superseded_pages);
     headers::open_link(services, peer);
     role.handle_link_event(services, peer, LinkEvent::Opened);
     if !services.links[peer].is_backbone() {

@@ -242,3 +242,36 @@ fn manifest_that_renumbers_a_kind_closes_the_links_and_one_that_adds_a_kind_does
         assert_eq!(robot.close_reason.is_some(), expected);
     }
 }
+
+fn sign_lower_page(signer: NodeId) -> Record {
+    Record::sign(sign_members_page().key, 6, b"replaced key", &HashSigner(signer))
+}
+
+#[test]
+fn superseded_page_is_sent_once_on_every_link_ahead_of_the_announcement() {
+    let mut satellite = Harness::new(SATELLITE);
+    satellite.open_link(STATION);
+    satellite.pass_record(STATION, &sign_incarnations(STATION, 1, &[1], &[]));
+    satellite.sent.clear();
+    for _ in 0..2 {
+        satellite.node.set_superseded_pages(vec![sign_lower_page(NodeId::OPERATOR)]);
+    }
+    satellite.pass_event(Event::LinkClosed { peer: ROBOT });
+    assert_eq!(list_record_kinds(&satellite.sent), [RecordKind::OPERATOR]);
+    satellite.open_link(ROBOT);
+    assert_eq!(list_record_kinds(&satellite.sent), [RecordKind::OPERATOR, RecordKind::INCARNATIONS]);
+}
+
+#[test]
+fn lower_version_of_a_page_reaches_the_driver_if_it_is_authentic() {
+    let mut robot = Harness::new(ROBOT);
+    robot.open_link(SATELLITE);
+    robot.pass_record(SATELLITE, &sign_members_page());
+    for (page, expected_count) in
+        [(sign_lower_page(NodeId::OPERATOR), 1), (sign_lower_page(STATION), 0), (sign_members_page(), 0)]
+    {
+        let bytes = Message::Record(page.as_bytes().clone()).into_bytes();
+        robot.node.handle_event(robot.now, Event::Message { peer: SATELLITE, bytes });
+        assert_eq!(robot.node.poll_membership_pages().len(), expected_count);
+    }
+}

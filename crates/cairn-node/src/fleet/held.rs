@@ -4,12 +4,13 @@
 //! content. A station refuses such a page at its API ([`HeldPages::check_descent`]), but one can still arrive over a
 //! link: in the bundle of a new node, or from a station that was behind. A node therefore keeps each *superseded* page
 //! that has something which the current pages lack, and applies the merge of all of them. The operator's next manifest
-//! that descends from both makes the superseded page redundant. A node that never had the superseded page still learns
-//! its revocations, from [`Section::Revocations`].
+//! that descends from both makes the superseded page redundant. Until then, nodes relay it ([`HeldPages::list_relayed_pages`]).
+//! Releases up to 0.3.0 do not, and learn only the revocations of a page that they missed, from [`Section::Revocations`].
 
 use std::cmp::Reverse;
 
 use anyhow::{Result, bail, ensure};
+use cairn_model::fleet::NodeId;
 use cairn_model::record::{Audience, Record, RecordKey};
 
 use super::manifest::Manifest;
@@ -78,6 +79,15 @@ impl HeldPages {
     /// the current manifest lacks. There are none unless that was signed from an old backup.
     pub fn get_superseded_pages(&self) -> &[Record] {
         &self.superseded
+    }
+
+    /// Returns the superseded pages that `node` sends to its peers. There are none if the current pages give its index to
+    /// another node: its own enrolment would win the merge, and displace a node that is in service.
+    pub fn list_relayed_pages(&self, node: NodeId) -> Vec<Record> {
+        let is_lower_version = |page: &&Record| self.manifest.get(page.key) != Some(page);
+        let pages: Vec<_> = self.superseded.iter().filter(is_lower_version).cloned().collect();
+        let is_contested = |current: Manifest| pages.iter().any(|page| current.has_index_clash(page, node));
+        if pages.is_empty() || Manifest::decode(&self.manifest).is_ok_and(is_contested) { Vec::new() } else { pages }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Record> {

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use cairn_model::fleet::Role;
+use cairn_model::fleet::{NodeId, Role};
 use cairn_model::record::{Audience, Record};
 use cairn_node::fleet::certificates::read_key;
 use cairn_node::fleet::pages::{FileVersion, PageSet, Section, encode_record_file};
@@ -118,6 +118,53 @@ fn nodes_lose_nothing_to_a_forced_backup_and_converge_after_a_pull() {
             assert!(changes.is_empty() && pages.get_superseded_pages().is_empty(), "seed {seed}: {changes:?}");
         }
     }
+}
+
+/// Returns the pages of a node that has received `records`.
+fn merge_records(records: impl IntoIterator<Item = Record>) -> HeldPages {
+    let mut pages: HeldPages = records.into_iter().collect();
+    pages.merge_manifest().unwrap();
+    pages
+}
+
+/// Returns the records of a copy of `base` after `change_index`, and the higher ones of another after its other value.
+fn sign_branches(base: &Path, change_index: usize) -> [Vec<Record>; 2] {
+    let [(_directory, mut current), (_backup_directory, mut backup)] = [(); 2].map(|()| copy_directory(base));
+    make_change(&mut current, change_index, 1);
+    (2..5).for_each(|variant| make_change(&mut backup, change_index, variant));
+    [current.list_records(), backup.list_records()]
+}
+
+#[test]
+fn relayed_pages_give_a_node_every_change_that_it_has_missed() {
+    let (base, _operator) = create_fleet();
+    for change_index in 0..8 {
+        let [current, backup] = sign_branches(base.path(), change_index);
+        let station = merge_records([current, backup.clone()].concat());
+        let robot = merge_records([backup, station.list_relayed_pages(NodeId(0))].concat());
+        let changes = robot.to_manifest().unwrap().list_changes(&station.to_manifest().unwrap());
+        assert_eq!(changes, Vec::<String>::new(), "change {change_index}");
+    }
+}
+
+#[test]
+fn node_does_not_relay_the_page_that_would_win_it_the_index_of_another() {
+    let (base, operator) = create_fleet();
+    let pages = merge_records(sign_branches(base.path(), 7).concat());
+    assert_eq!(pages.list_relayed_pages(NodeId(0)).len(), 1);
+    assert_eq!(pages.list_relayed_pages(NodeId(operator.get_manifest().members.len() as u16)), []);
+}
+
+#[test]
+fn backup_from_before_a_revocation_does_not_hide_the_readmission() {
+    let (base, mut operator) = create_fleet();
+    let (_directory, mut backup) = copy_directory(base.path());
+    operator.revoke_node("station", 0).unwrap();
+    operator.undo_revocation("station").unwrap();
+    (0..4).for_each(|variant| make_change(&mut backup, 2, variant));
+    let pages = merge_records([operator.list_records(), backup.list_records()].concat());
+    let numbers = pages.to_manifest().unwrap().to_fleet().unwrap().retractions.readmission_numbers;
+    assert_eq!(Vec::from_iter(numbers.into_values()), [operator.get_manifest_number()]);
 }
 
 #[test]

@@ -7,6 +7,7 @@
 use std::collections::HashMap;
 
 use anyhow::Result;
+use cairn_model::fleet::NodeId;
 use cairn_model::record::Record;
 use prost::Message;
 
@@ -56,6 +57,16 @@ impl Manifest {
             }
             _ => false,
         })
+    }
+
+    /// Returns whether `page` lists another node than this manifest under the index `node`.
+    pub fn has_index_clash(&self, page: &Record, node: NodeId) -> bool {
+        let Some(own) = self.members.get(node.index()) else { return false };
+        Section::from_key(page.key) == Some(Section::Members)
+            && usize::from(get_page_index(page.key)) == node.index() / MEMBERS_PER_PAGE
+            && ListPage::decode(page.body()).is_ok_and(|list| {
+                list.entries.get(node.index() % MEMBERS_PER_PAGE).is_some_and(|other| own.is_other_node(other))
+            })
     }
 
     fn merge_members(&mut self, first_index: usize, entries: Vec<MemberEntry>, precedence: Precedence) -> bool {
@@ -136,10 +147,14 @@ impl SettingsPage {
 }
 
 impl MemberEntry {
+    fn is_other_node(&self, other: &Self) -> bool {
+        self.name != other.name || !other.keys.iter().any(|key| self.keys.contains(key))
+    }
+
     fn merge_entry(&mut self, other: Self, precedence: Precedence) -> bool {
         let previous = self.clone();
         let has_all_keys = other.keys.iter().all(|key| self.keys.contains(key));
-        if self.name != other.name || !other.keys.iter().any(|key| self.keys.contains(key)) {
+        if self.is_other_node(&other) {
             // Two nodes were enrolled with this index. The loser's keys become replaced keys of the winner: they open no
             // link, and what they signed stays valid. A manifest that has the other's keys has already won.
             let loser = if has_all_keys { other } else { std::mem::replace(self, other) };
@@ -178,7 +193,12 @@ impl MemberEntry {
             self.revoked_from = other.revoked_from;
             self.revocation_number = other.revocation_number;
         }
-        *self != previous
+        let is_changed = *self != previous;
+        if self.revoked_from.is_none() && other.revoked_from.is_none() {
+            // A backup from before a revocation must not hide its undo, whose number a station has to confirm.
+            self.revocation_number = self.revocation_number.max(other.revocation_number);
+        }
+        is_changed
     }
 
     /// Takes the numbers of the changes by which `other` has returned to this entry's values.
