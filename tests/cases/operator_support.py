@@ -101,10 +101,10 @@ class Deployment(contextlib.AbstractContextManager):
     def get_connection_arguments(self, name):
         return ["--url", f"http://127.0.0.1:{self.get_api_port(name)}", "--token", self.tokens[name]]
 
-    def enrol_node(self, name, role, storage_gb=1):
+    def enrol_node(self, name, role, storage_gb=1, host="127.0.0.1"):
         """Robots get no address, and only dial."""
         self.names.append(name)
-        address = [] if role == "robot" else ["--address", f"127.0.0.1:{self.get_link_port(name)}"]
+        address = [] if role == "robot" else ["--address", f"{host}:{self.get_link_port(name)}"]
         self.run_cairn(
             "fleet",
             "add",
