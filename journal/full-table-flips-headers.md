@@ -1,0 +1,9 @@
+# A full table stores headers that its next write deletes
+
+Found by [the sixth audit](audit.md), and confirmed on the exchange of headers with a store in memory. **Open:** no fix has been tried.
+
+**Symptom.** During a flood, a robot with space for 4,000 headers stored 640 that its next write deleted. A watch between the two writes reports them as new, and the next as removed. The audit found such watches equal to a query of the same moment.
+
+**Cause.** The table is trimmed only after a batch is written.
+
+**Test.** `a_full_table_stores_no_header_that_its_next_write_deletes` is expected to fail.
