@@ -5,7 +5,7 @@ use cairn_model::alias::{AliasSet, StreamId};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::message::{Inventory, Message, OfferStatus, ProtocolError, Reply};
 use cairn_model::record::{Record, RecordKind};
-use cairn_model::transfer::TransferClass;
+use cairn_model::transfer::{Deadline, TransferClass};
 
 use super::clock;
 use super::headers;
@@ -375,9 +375,12 @@ pub fn poll_transfers(
     let Services { context, inventory, links, .. } = services;
     let Some((link, other_links)) = links.split_mut(peer) else { return };
     // The simultaneous links of a robot draw on one backlog.
+    let opened_at = link.opened_at();
     let is_uploaded_elsewhere = move |transfer: &Transfer| {
-        let has_copy =
-            |other: &Link| other.peer_role() != Role::Robot && other.holdings().contains(transfer.item.alias);
+        // A repeated upload is due when the link opens. A station that has it may be unable to read and forward it.
+        let is_repeated = transfer.priority.deadline <= Deadline::At(opened_at);
+        let can_forward = |role| role == Role::Satellite || (role == Role::Station && !is_repeated);
+        let has_copy = |other: &Link| can_forward(other.peer_role()) && other.holdings().contains(transfer.item.alias);
         transfer.priority.class == TransferClass::Archive && other_links.clone().any(has_copy)
     };
     let is_robot = context.role == Role::Robot;

@@ -234,6 +234,24 @@ fn observation_that_lost_its_last_receipt_goes_to_two_carriers_the_second_after_
 }
 
 #[test]
+fn station_that_holds_an_upload_under_a_void_receipt_does_not_keep_it_from_other_links() {
+    for peer in [SECOND_STATION, SATELLITE] {
+        let (mut robot, mut transfers) = (Harness::new(ROBOT), Vec::new());
+        robot.store_in_custody(0);
+        robot.open_link(STATION);
+        robot.pass_reply(STATION, OfferStatus::Held);
+        robot.pass_record(STATION, &sign_incarnations(STATION, 1, &[1], &[]));
+        robot.pass_record(STATION, &sign_receipt(STATION, 1, &[0]));
+        robot.pass_record(STATION, &sign_incarnations(STATION, 2, &[2], &[1]));
+        robot.open_link(peer);
+        assert_eq!(robot.list_offered(), [(0, Archive)]);
+        robot.pass_reply(peer, OfferStatus::Granted);
+        robot.node.poll_transfers(robot.now, peer, 1, 0, &mut transfers);
+        assert_eq!(transfers.len(), 1, "uploads to {peer:?}");
+    }
+}
+
+#[test]
 fn last_copy_goes_to_a_second_carrier_after_a_restart() {
     let mut robot = create_robot_with_last_copy();
     robot.pass_message(SATELLITE, Message::Acknowledge(create_offer(1)));
