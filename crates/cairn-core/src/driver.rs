@@ -156,6 +156,10 @@ pub enum Event {
         alias: Alias,
         sender: Option<NodeId>,
     },
+    /// Precedes the `StoreFailed` of an incoming transfer if this node's disk was the cause.
+    WriteFailed {
+        alias: Alias,
+    },
     /// A stored payload, whole or partial, failed verification and was quarantined. The store no longer holds it.
     Corrupted {
         alias: Alias,

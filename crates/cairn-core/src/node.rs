@@ -112,6 +112,7 @@ impl Node {
                 storage::handle_stored(services, role, &StoredRange { item, range, is_complete, class, sender })
             }
             Event::StoreFailed { alias, sender } => storage::handle_store_failure(services, alias, sender),
+            Event::WriteFailed { alias } => storage::handle_write_failure(services, alias),
             Event::Corrupted { alias, size_bytes } => storage::handle_corruption(services, role, alias, size_bytes),
             Event::TransferFailed { peer, transfer } => links::retry_transfer(services, role, peer, transfer),
             Event::CapacityChanged { capacity_bytes } => storage::change_capacity(services, role, capacity_bytes),

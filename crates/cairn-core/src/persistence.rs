@@ -131,6 +131,8 @@ pub struct CommitOutcome {
 pub struct Persistence {
     pending: Changes,
     in_progress: Option<Changes>,
+    /// The incoming payloads that a station's disk has not accepted since the last tick.
+    unwritten_payloads: AliasSet,
     /// When the latest transaction started.
     started_at: Timestamp,
     /// Whether `pending` has a change that must not wait for `deferred_timer`.
@@ -193,6 +195,14 @@ impl Persistence {
     /// Returns whether the last transaction failed.
     pub fn is_failing(&self) -> bool {
         self.failed_at.is_some()
+    }
+
+    pub fn record_unwritten_payload(&mut self, alias: Alias) {
+        self.unwritten_payloads.insert(alias);
+    }
+
+    pub fn take_unwritten_payloads(&mut self) -> AliasSet {
+        std::mem::take(&mut self.unwritten_payloads)
     }
 
     /// Returns whether the last transaction failed, or the one in progress is blocked.

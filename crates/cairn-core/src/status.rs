@@ -40,7 +40,7 @@ pub struct Counters {
 pub struct Status {
     /// A station that has not yet compared state with a peer, or lacks data that it lost or had no space for.
     pub is_catching_up: bool,
-    /// The stations with which a recovering station has yet to compare state.
+    /// The stations with which a station has yet to compare state, or from which it awaits payloads without a link.
     pub awaited_stations: Vec<NodeId>,
     /// The observations that a station knows to exist, and lacks.
     pub missing_count: u64,

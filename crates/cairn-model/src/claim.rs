@@ -160,6 +160,9 @@ pub struct ArchiveSummary {
     /// The author holds at least this many observations. A reader that knows of fewer still lacks some of its receipts.
     #[prost(uint64, tag = "4")]
     pub min_item_count: u64,
+    /// The author's earlier receipts may be void, and it has yet to sign what it holds. Release 0.3.0 leaves this out.
+    #[prost(bool, tag = "5")]
+    pub is_signing_anew: bool,
 }
 
 /// What the author of an [`ArchiveSummary`] knows of another station.

@@ -75,6 +75,12 @@ pub fn handle_store_failure(services: &mut Services, alias: Alias, sender: Optio
     }
 }
 
+pub fn handle_write_failure(services: &mut Services, alias: Alias) {
+    if services.context.role == Role::Station {
+        services.persistence.record_unwritten_payload(alias);
+    }
+}
+
 pub fn handle_corruption(services: &mut Services, role: &mut dyn RoleHandler, alias: Alias, size_bytes: u32) {
     let Some(corrupt) = services.inventory.remove_corrupt(alias, size_bytes) else { return };
     services.counters.quarantined_count += 1;

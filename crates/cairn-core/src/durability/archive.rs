@@ -162,6 +162,8 @@ pub struct Archive {
     retirement_candidates: Vec<StreamId>,
     /// Whether `missing` had awaited payloads, and since when those had no receipt, at the last request of a transaction.
     stored_missing_state: (bool, Option<Timestamp>),
+    /// See [`ArchiveSummary::is_signing_anew`].
+    is_signing_anew: bool,
     published_summary: Option<ArchiveSummary>,
     needs_summary_review: bool,
     progress_timer: Timer,
@@ -198,6 +200,7 @@ impl Archive {
             is_record_shared: !stored.is_record_unshared,
             retirement_candidates: Vec::new(),
             stored_missing_state: (false, None),
+            is_signing_anew: false,
             published_summary: None,
             needs_summary_review: true,
             progress_timer: Timer::default(),
@@ -207,6 +210,7 @@ impl Archive {
             // Nothing here records what the station had signed for in those streams.
             archive.incarnations.forget_history(archive.entropy.generate_nonce());
         }
+        archive.is_signing_anew = archive.incarnations.get_record().history.as_ref().is_some_and(|it| it.is_recovering);
         for row in restored.changed_retired_streams {
             let revival = archive.streams.revive_stream(row, view.context.now);
             archive.add_revival(Revival { sequences: view.get_held(revival.stream), ..revival });
@@ -299,7 +303,7 @@ impl Archive {
         }
     }
 
-    /// Notes a payload that the station has refused for lack of space.
+    /// Notes a payload that the station has refused for lack of space, or could not write.
     pub fn record_refused(&mut self, alias: Alias) {
         self.missing.insert_aliases(&AliasSet::from_iter([alias]));
     }
@@ -426,6 +430,9 @@ impl Archive {
                 self.restart_signing(view);
             }
         }
+        if self.is_signing_anew && !self.issuer.has_outstanding(|stream| self.streams.is_live(stream)) {
+            (self.is_signing_anew, self.needs_summary_review) = (false, true);
+        }
         if !self.is_catching_up() {
             self.incarnations.finish_recovery();
         }
@@ -475,6 +482,8 @@ impl Archive {
     pub fn finish_commit(&mut self, is_durable: bool, now: Timestamp) -> bool {
         let receipts = self.issuer.finish_commit(is_durable);
         let has_receipts = !receipts.is_empty();
+        // The first round after a start or a loss has every outdated live stream.
+        self.needs_summary_review |= has_receipts && std::mem::take(&mut self.is_signing_anew);
         self.changes.extend(receipts.into_iter().map(ArchiveChange::ReceiptSynced));
         let outcome = self.streams.finish_commit(is_durable, now);
         self.needs_summary_review |= !outcome.retired.is_empty();
@@ -514,6 +523,7 @@ impl Archive {
     fn restart_signing(&mut self, view: &ArchiveView) {
         let streams = view.held.iter_streams().map(|(stream, _)| stream);
         self.issuer.restart_signing(streams, view.context.now, view.context.cycle_ms());
+        (self.is_signing_anew, self.needs_summary_review) = (true, true);
     }
 
     /// Returns the readable sequences of `stream`, less the unverified ones that no earlier receipt of this station counts.

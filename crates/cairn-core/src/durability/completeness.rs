@@ -34,8 +34,9 @@ pub struct StationReport {
 impl StationReport {
     /// Returns whether the station holds more than the `known_count` observations that this one knows of. A relay that
     /// has just started can forward a summary before its receipts, and retired streams have none until their revival.
+    /// Observations that only this one holds raise `known_count` too, so a station that has yet to sign says so.
     fn has_unknown_items(&self, known_count: u64) -> bool {
-        self.summary.as_ref().is_some_and(|summary| summary.min_item_count > known_count)
+        self.summary.as_ref().is_some_and(|summary| summary.is_signing_anew || summary.min_item_count > known_count)
     }
 }
 
@@ -168,7 +169,7 @@ mod tests {
         let mut completeness = Completeness::default();
         for (retired_item_count, known_count, expected) in [(40, 0, false), (0, 0, false), (0, 40, true)] {
             let peers = vec![PeerSummary { station: 0, incarnation: 7, complete_round: None }];
-            let summary = ArchiveSummary { retired_item_count, peers, is_uncompared: false, min_item_count: 40 };
+            let summary = ArchiveSummary { retired_item_count, peers, min_item_count: 40, ..ArchiveSummary::default() };
             let reports = [StationReport { station: NodeId(1), summary: Some(summary) }];
             completeness.review_summaries(&reports, own);
             assert_eq!(completeness.record_exchange(exchange, &reports, own, || known_count), expected);

@@ -70,6 +70,11 @@ impl ReceiptIssuer {
         self.outdated_streams.contains(&stream)
     }
 
+    /// Returns whether a stream for which `is_live` is true waits for a signature, or a round for its transaction.
+    pub fn has_outstanding(&self, is_live: impl Fn(StreamId) -> bool) -> bool {
+        !matches!(self.round, Round::Idle) || self.outdated_streams.iter().any(|stream| is_live(*stream))
+    }
+
     /// Returns whether a signed receipt of `stream` waits for its transaction.
     pub fn is_unpublished(&self, stream: StreamId) -> bool {
         let (Round::Signed(receipts) | Round::Committing(receipts)) = &self.round else { return false };

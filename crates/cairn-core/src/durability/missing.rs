@@ -66,6 +66,10 @@ impl MissingPayloads {
         !self.awaited.is_empty()
     }
 
+    pub fn get_awaited(&self) -> &AliasSet {
+        &self.awaited
+    }
+
     pub fn contains_stream(&self, stream: StreamId) -> bool {
         self.awaited.get_stream(stream).or(self.expired.get_stream(stream)).is_some()
     }

@@ -63,6 +63,8 @@ const MAX_CLAIM_AGE_CYCLES: i64 = 3;
 const HISTORY_PERIOD_MS: i64 = 3000;
 /// Bounds the memory of the received batches that wait for the store.
 const MAX_UNWRITTEN_BYTES: u64 = 128 << 20;
+/// Writes are blocked if none ends within this many ticks: 3 minutes with an open link, whatever steps the clock takes.
+const BLOCKED_WRITE_TICK_COUNT: u32 = 180;
 
 /// What stays fixed for the life of a [`HeaderExchange`].
 #[derive(Clone, Copy)]
@@ -96,6 +98,8 @@ pub struct HeaderExchange {
     station_neighbors: BTreeMap<NodeId, Vec<NodeId>>,
     /// By write id. The table's own write has no entry.
     batch_writes: BTreeMap<u32, BatchWrite>,
+    /// The ticks with an outstanding write since the last one ended.
+    waiting_tick_count: u32,
     /// The source of request ids and write ids.
     last_id: u32,
     /// Copies of payloads' headers wait for a tick or a new link, so that one write takes several.
@@ -122,6 +126,7 @@ impl HeaderExchange {
             due_peers: BTreeSet::new(),
             station_neighbors: BTreeMap::new(),
             batch_writes: BTreeMap::new(),
+            waiting_tick_count: 0,
             last_id: 0,
             is_copy_due: false,
             grouping: Grouping::default(),
@@ -299,8 +304,13 @@ impl HeaderExchange {
         self.station_neighbors.insert(peer, neighbors);
     }
 
+    pub fn has_blocked_writes(&self) -> bool {
+        self.waiting_tick_count >= BLOCKED_WRITE_TICK_COUNT
+    }
+
     /// `held` is the node's whole payloads.
     pub fn handle_tick(&mut self, held: &AliasSet, now: Timestamp) {
+        self.waiting_tick_count += u32::from(!self.table.is_idle() || !self.batch_writes.is_empty());
         self.table.review_postponed(now);
         self.is_copy_due |=
             self.settings.role != Role::Robot || self.grouping.poll_group(self.links.keys().copied(), now);
@@ -383,6 +393,7 @@ impl HeaderExchange {
 
     /// Takes the result of [`Action::WriteHeaders`]: `None` if it failed.
     pub fn finish_write(&mut self, id: u32, result: Option<WrittenHeaders>, now: Timestamp) {
+        self.waiting_tick_count = 0;
         if let Some(write) = self.batch_writes.remove(&id) {
             return self.finish_batch(write, result, now);
         }

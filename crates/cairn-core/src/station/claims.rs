@@ -54,13 +54,17 @@ pub fn check_comparison(archive: &mut Archive, services: &Services, peer: NodeId
     archive.finish_exchange(&services.create_archive_view(), exchange);
 }
 
-pub fn handle_tick(archive: &mut Archive, services: &Services) {
+pub fn handle_tick(archive: &mut Archive, services: &mut Services) {
     if archive.needs_comparison() {
         services.links.list_peers().into_iter().for_each(|peer| check_comparison(archive, services, peer));
     }
-    if services.persistence.is_stalled(services.context.now) {
+    // No receipt need list these yet.
+    let mut unwritten = services.persistence.take_unwritten_payloads();
+    if services.persistence.is_stalled(services.context.now) || services.headers.has_blocked_writes() {
         archive.record_stalled_disk(&services.create_archive_view());
+        services.inventory.list_downloads().into_iter().for_each(|(_, alias)| _ = unwritten.insert(alias));
     }
+    unwritten.difference(services.inventory.held()).iter().for_each(|alias| archive.record_refused(alias));
     let iter_stations = || services.links.iter_peers(Role::Station);
     let rank = SignerRank {
         index: iter_stations().filter(|station| *station < services.context.id()).count() as u64,

@@ -52,7 +52,7 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
         format!("the clock differs by {clock_error_s:+} s from those of most of this node's recent peers");
     let awaited_names: Vec<_> = status.awaited_stations.iter().map(|station| get_node_name(fleet, *station)).collect();
     let comparison_warning = format!(
-        "this station has yet to compare state with {}; revoke a station that will not return",
+        "this station awaits observations from or has yet to compare state with {}; revoke a station that will not return",
         awaited_names.join(", ")
     );
     let conditions = [

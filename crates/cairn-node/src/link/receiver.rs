@@ -277,6 +277,9 @@ impl Reception {
                 if !matches!(error, StoreError::LengthMismatch { .. }) {
                     tracing::warn!(peer = peer.0, %alias, %error, "cannot store a transfer");
                 }
+                if matches!(error, StoreError::Io(_)) || error.is_storage_full() {
+                    reporter.report_event(Event::WriteFailed { alias });
+                }
                 reporter.report_event(Event::StoreFailed { alias, sender: Some(peer) });
             }
         };

@@ -88,10 +88,20 @@ impl Archive {
         }
     }
 
-    /// Returns the stations with which this one has yet to compare state, or whose retired streams it cannot get now.
+    /// Returns the stations with which this one has yet to compare state, or whose retired streams or awaited payloads
+    /// it cannot get now.
     pub fn list_awaited_stations(&self, view: &ArchiveView, is_linked: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
         let count_known = || view.count_known_items() + self.streams.count_retired_items();
-        self.completeness.list_awaited_stations(&view.list_reports(), is_linked, count_known)
+        let mut stations =
+            BTreeSet::from_iter(self.completeness.list_awaited_stations(&view.list_reports(), &is_linked, count_known));
+        for (stream, awaited) in self.missing.get_awaited().iter_streams() {
+            let linked_receipts = view.ledger.iter_receipts(stream, &is_linked);
+            let unreachable = linked_receipts.fold(awaited.clone(), |rest, (_, sequences)| rest - sequences);
+            let receipts = view.ledger.iter_receipts(stream, |station| station != view.context.id());
+            stations
+                .extend(receipts.filter(|(_, listed)| !listed.is_disjoint(&unreachable)).map(|(station, _)| station));
+        }
+        stations.into_iter().collect()
     }
 
     /// Returns the number of observations that this station knows to exist, and lacks.
@@ -126,6 +136,7 @@ impl Archive {
             peers: self.summarize_peers(view),
             is_uncompared: self.completeness.needs_station_comparison(),
             min_item_count: view.held.len() + self.streams.count_retired_items(),
+            is_signing_anew: self.is_signing_anew,
         };
         // The rounds advance with every receipt, but matter only as of the latest retirement.
         let is_same_peer = |(left, right): (&PeerSummary, &PeerSummary)| {
@@ -135,6 +146,7 @@ impl Archive {
         let is_published = self.published_summary.as_ref().is_some_and(|published| {
             (published.retired_item_count, published.is_uncompared, published.peers.len())
                 == (summary.retired_item_count, summary.is_uncompared, summary.peers.len())
+                && published.is_signing_anew == summary.is_signing_anew
                 && published.min_item_count <= summary.min_item_count
                 && published.peers.iter().zip(&summary.peers).all(is_same_peer)
         });

@@ -63,3 +63,48 @@ fn station_that_cannot_write_catches_up_until_it_holds_what_it_lacks() {
         assert!(!station.node.is_catching_up(), "is_blocked {is_blocked}");
     }
 }
+
+/// Returns a whole station that has accepted a robot's offer of observation 0, for which no receipt exists.
+fn create_receiving_station() -> Harness {
+    let [mut station, mut other] = [STATION, SECOND_STATION].map(Harness::new);
+    run_contact(&mut station, &mut other);
+    station.open_link(ROBOT);
+    station.pass_message(ROBOT, Message::Offer(create_offer(0)));
+    assert!(!station.node.is_catching_up());
+    station
+}
+
+#[test]
+fn station_whose_writes_block_catches_up_until_it_holds_what_it_was_receiving() {
+    for is_blocked in [false, true] {
+        let mut station = create_receiving_station();
+        for _ in 0..200 {
+            if is_blocked {
+                station.now += 1000;
+                station.node.handle_event(station.now, Event::Tick);
+                station.node.poll_actions(station.now, &mut Vec::new());
+            } else {
+                station.advance_clock(1000);
+            }
+        }
+        assert_eq!(station.node.is_catching_up(), is_blocked);
+        station.store_in_custody(0);
+        assert!(!station.node.is_catching_up(), "is_blocked {is_blocked}");
+    }
+}
+
+#[test]
+fn station_catches_up_after_a_failed_write_of_a_payload_but_not_after_an_interrupted_transfer() {
+    let (mut station, alias) = (create_receiving_station(), create_alias(0));
+    station.pass_event(Event::StoreFailed { alias, sender: Some(ROBOT) });
+    station.advance_clock(1000);
+    assert!(!station.node.is_catching_up());
+    station.pass_event(Event::WriteFailed { alias });
+    station.advance_clock(1000);
+    assert_eq!((station.node.is_catching_up(), station.node.count_missing()), (true, 1));
+    station.store_in_custody(0);
+    assert!(!station.node.is_catching_up());
+    station.pass_event(Event::WriteFailed { alias });
+    station.advance_clock(1000);
+    assert!(!station.node.is_catching_up(), "a failed write of a duplicate");
+}

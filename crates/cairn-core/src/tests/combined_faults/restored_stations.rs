@@ -38,9 +38,9 @@ fn restored_station_awaits_the_only_station_that_knows_of_the_time_since_the_bac
             run_contact(&mut restored, &mut third);
             assert_eq!(get_catch_up_state(&restored), (true, vec![STATION]), "{case}");
             run_contact(&mut restored, &mut holder);
-            assert_eq!(get_catch_up_state(&restored), (true, vec![]), "{case}");
+            assert_eq!(get_catch_up_state(&restored), (true, vec![STATION]), "it awaits the payload; {case}");
             restored.store_in_custody(0);
-            assert!(!restored.node.is_catching_up(), "{case}");
+            assert_eq!(get_catch_up_state(&restored), (false, vec![]), "{case}");
         }
     }
 }
@@ -71,7 +71,7 @@ fn station_names_a_compared_station_whose_observations_it_still_awaits() {
         station.open_link(SECOND_STATION);
         let incarnation = station.find_own_record::<Incarnations>(RecordKind::INCARNATIONS).unwrap().valid[0];
         let peers = vec![PeerSummary { station: STATION.0.into(), incarnation, complete_round: None }];
-        let summary = ArchiveSummary { retired_item_count, peers, is_uncompared: false, min_item_count: 40 };
+        let summary = ArchiveSummary { retired_item_count, peers, min_item_count: 40, ..ArchiveSummary::default() };
         station.pass_record(SECOND_STATION, &sign_record(RecordKind::ARCHIVE, 0, SECOND_STATION, 1, &summary));
         station.finish_comparison(SECOND_STATION);
         if retired_item_count > 0 {
@@ -80,4 +80,24 @@ fn station_names_a_compared_station_whose_observations_it_still_awaits() {
         station.pass_event(Event::LinkClosed { peer: SECOND_STATION });
         assert_eq!(get_catch_up_state(&station), (true, vec![SECOND_STATION]), "{retired_item_count} retired");
     }
+}
+
+#[test]
+fn new_uploads_do_not_stand_in_for_receipts_that_a_station_has_yet_to_sign_again() {
+    let [mut restored, mut holder] = [STATION, SECOND_STATION].map(Harness::new);
+    run_contact(&mut restored, &mut holder);
+    let backup = restored.entries.clone();
+    [&mut restored, &mut holder].into_iter().for_each(|station| station.store_in_custody(0));
+    run_contact(&mut restored, &mut holder);
+    // The holder loses its index, and with it every receipt.
+    holder.entries.clear();
+    holder.restart_node();
+    (restored.entries, restored.held) = (backup, AliasSet::new());
+    restored.restart_node();
+    (1..3).for_each(|sequence| restored.store_in_custody(sequence));
+
+    run_contact(&mut restored, &mut holder);
+    assert_eq!((restored.node.is_catching_up(), restored.node.count_missing()), (true, 1));
+    restored.store_in_custody(0);
+    assert!(!restored.node.is_catching_up());
 }

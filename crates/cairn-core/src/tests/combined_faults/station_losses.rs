@@ -232,3 +232,18 @@ fn retired_observations_count_as_unsaved_once_the_other_holders_are_revoked() {
     station.advance_clock(1000);
     assert_eq!(count_progress(&mut station), (0, 2));
 }
+
+#[test]
+fn station_names_the_unlinked_holder_of_a_payload_that_it_awaits() {
+    let [mut station, mut other] = create_holders(&[0]);
+    corrupt_payload(&mut station, 0);
+    advance_cycles(&mut station, 2);
+    let status = station.node.get_status();
+    assert_eq!((status.is_catching_up, status.awaited_stations), (true, vec![SECOND_STATION]));
+    station.open_link(SECOND_STATION);
+    assert_eq!(station.node.get_status().awaited_stations, []);
+    run_contact(&mut station, &mut other);
+    station.store_in_custody(0);
+    let status = station.node.get_status();
+    assert_eq!((status.is_catching_up, status.awaited_stations), (false, vec![]));
+}
