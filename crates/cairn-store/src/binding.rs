@@ -15,8 +15,10 @@ use crate::directory::{check_owner, write_file_atomically};
 use crate::error::{Result, StoreError, ignore_not_found, is_media_error};
 use crate::identity::Identity;
 use crate::index_view::IndexView;
+use crate::record::Records;
 
 pub const BINDING_FILE: &str = "owner.json";
+const SAMPLED_RECORD_COUNT: usize = 256;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Binding {
@@ -44,7 +46,7 @@ impl Binding {
     }
 
     /// Refuses the directory of another node or fleet. Returns the bound identity, or `None` if the file is missing or
-    /// damaged; the stored manifest then tells the fleet. No connection of this process to the index may be open.
+    /// damaged; the stored manifest or records then tell the fleet. No connection of this process to the index may be open.
     pub fn read_checked(config: &StoreConfig) -> Result<Option<Identity>> {
         let bytes = match ignore_not_found(fs::read(config.directory.join(BINDING_FILE))) {
             Err(error) if is_media_error(&error) => None,
@@ -55,7 +57,10 @@ impl Binding {
         let is_foreign = match (&config.owner_fleet, &binding) {
             (None, _) => false,
             (Some(fleet), Some(binding)) => binding.fleet != fleet.hash.to_string(),
-            (Some(fleet), None) => has_foreign_manifest(&config.directory, fleet)?,
+            (Some(fleet), None) => match has_foreign_manifest(&config.directory, fleet)? {
+                Some(is_foreign) => is_foreign,
+                None => has_foreign_records(config, fleet)?,
+            },
         };
         if is_foreign {
             let reason = "it belongs to another fleet; mount this node's disk, or give it an empty directory and run \
@@ -73,8 +78,8 @@ impl Binding {
     }
 }
 
-/// Returns whether the index has operator records, of which the operator of `fleet` has signed none.
-fn has_foreign_manifest(directory: &Path, fleet: &OwnerFleet) -> Result<bool> {
+/// Returns whether the operator of `fleet` has signed none of the index's operator records, or `None` if it has none.
+fn has_foreign_manifest(directory: &Path, fleet: &OwnerFleet) -> Result<Option<bool>> {
     let entries = match IndexView::open(directory).and_then(|index| index.map(|index| index.read_entries()).transpose())
     {
         // The recovery deals with it.
@@ -83,5 +88,22 @@ fn has_foreign_manifest(directory: &Path, fleet: &OwnerFleet) -> Result<bool> {
     };
     let records = entries.into_iter().flatten().filter_map(|(_, value)| Record::parse(value).ok());
     let mut operator_records = records.filter(|record| record.key.author == NodeId::OPERATOR).peekable();
-    Ok(operator_records.peek().is_some() && !operator_records.any(|record| record.verify(&*fleet.signer)))
+    Ok(operator_records.peek().is_some().then(|| !operator_records.any(|record| record.verify(&*fleet.signer))))
+}
+
+/// Returns whether one of the first records has this node's name as its source, and `fleet` has signed none of them.
+/// A record of another source may only be newer than the bundle's manifest.
+fn has_foreign_records(config: &StoreConfig, fleet: &OwnerFleet) -> Result<bool> {
+    let records = Records::open_for_lookup(&config.directory);
+    let mut addresses = 0..ignore_not_found(records.segments.find_end_address())?.unwrap_or(0);
+    let mut has_own_name = false;
+    for _ in 0..SAMPLED_RECORD_COUNT {
+        let Some((_, prefix)) = records.scan_prefixes(addresses.clone(), |_, _| true, &mut Vec::new())? else { break };
+        if prefix.envelope.verify(&config.fleet, &*fleet.signer).is_ok() {
+            return Ok(false);
+        }
+        has_own_name |= prefix.envelope.header().metadata.source == config.get_node_name();
+        addresses.start = records.get_range(&prefix.location).end;
+    }
+    Ok(has_own_name)
 }

@@ -131,6 +131,9 @@ impl Group<'_, '_> {
             let earlier_failure = || io::Error::other("a sync failed while the payload was being written").into();
             return Ok(Some(self.sync_error.cloned().unwrap_or_else(earlier_failure)));
         }
+        if let Some(Err(refusal)) = write.extent.as_ref().map(|extent| extent.check_writable()) {
+            return Ok(Some(refusal));
+        }
         let is_put = write.extent.as_ref().is_some_and(|extent| extent.envelope.is_none());
         let has_id = |row: &PayloadRow| row.read_envelope(records).is_ok_and(|envelope| envelope.id() == id);
         if is_put && find_whole_rows(self.index.connection, id.to_prefix())?.iter().any(has_id) {
@@ -218,6 +221,7 @@ impl Group<'_, '_> {
             must_retain = can_retain && is_sole_copy;
         }
         if must_retain {
+            self.volume.withdraw_extent(location);
             let range = DamagedRange { addresses: records.get_range(&location), ..range };
             insert_damaged_range(self.index.connection, &range)?;
             let class = if was_in_custody { StorageClass::Custody } else { StorageClass::Cache };

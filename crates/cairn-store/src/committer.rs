@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
-use cairn_model::alias::Alias;
+use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::storage::StorageClass;
 
 use crate::change::{Change, Effect, Group, Outcome};
@@ -16,12 +16,14 @@ use crate::index::row::{find_row, is_current_row};
 use crate::index::summaries::{WINDOW_ARRIVAL_COUNT, summarize_window};
 use crate::index::write::{Durability, Index};
 use crate::packs::{FIRST_PACKED_ADDRESS, read_archive_state};
+use crate::record::Location;
 use crate::upgrade::read_index_bytes;
 use crate::volume::{Extent, Volume};
 
 /// Only a bulk load has this many jobs waiting. A large group writes each page of the index by id once, not once per row.
 const MAX_GROUP_JOB_COUNT: usize = 1 << 18;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const MARK_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct Job {
     pub change: Change,
@@ -37,13 +39,16 @@ pub struct Committer {
     pub undecided: Vec<Arc<Extent>>,
     /// The removals of failed commits, by arrival. They precede every later change until a commit succeeds.
     pub pending_removals: BTreeMap<i64, Change>,
+    /// The records whose mark of custody could not be written or synced. Every group tries again.
+    pub unmarked: AliasSet,
 }
 
 impl Committer {
     /// Returns when every sender is dropped and every job is done.
     pub fn run_jobs(mut self, receiver: Receiver<Job>) {
         loop {
-            let timeout = if self.undecided.is_empty() { Duration::MAX } else { RETRY_INTERVAL };
+            let idle_timeout = if self.unmarked.is_empty() { Duration::MAX } else { MARK_RETRY_INTERVAL };
+            let timeout = if self.undecided.is_empty() { idle_timeout } else { RETRY_INTERVAL };
             match receiver.recv_timeout(timeout) {
                 Err(RecvTimeoutError::Disconnected) => return,
                 first => {
@@ -152,7 +157,8 @@ impl Committer {
         sync_result: &OnceCell<Result<()>>,
     ) -> Result<(Vec<Result<Outcome>>, Vec<Effect>)> {
         let (volume, sync_error) = (&*self.volume, sync_result.get().and_then(|result| result.as_ref().err()));
-        self.index.commit_change(durability, |index| {
+        let mut unmarked = AliasSet::new();
+        let output = self.index.commit_change(durability, |index| {
             index.state.recovery_address = volume.space.lock().allocator.get_recovery_address();
             index.state.scrub_cursor = volume.scrub_cursor.load(Ordering::Relaxed);
             if sync_error.is_none() {
@@ -164,12 +170,25 @@ impl Committer {
                 (0..=changes.len() as i64 / WINDOW_ARRIVAL_COUNT).try_for_each(|_| summarize_window(group.index))?;
             }
             // The marks share the sync, so that no commit is durable before them.
-            group.effects.iter().for_each(|effect| mark_custody(volume, effect));
+            for alias in self.unmarked.iter() {
+                let row = find_row(group.index.connection, alias)?;
+                group.effects.extend(row.map(|row| Effect::EnteredCustody(row.location)));
+            }
+            for effect in &group.effects {
+                if let Effect::EnteredCustody(location) = effect
+                    && location.address < FIRST_PACKED_ADDRESS
+                    && (!mark_custody(volume, location) || sync_error.is_some())
+                {
+                    unmarked.insert(location.alias);
+                }
+            }
             if sync_error.is_none() {
                 sync_result.get_or_init(|| Ok(volume.records.segments.sync_changes()?)).clone()?;
             }
             Ok((results, group.effects))
-        })
+        })?;
+        self.unmarked = unmarked;
+        Ok(output)
     }
 
     /// Returns whether recovery would repeat the commit if the index lost it: it only adds new, whole records, and
@@ -210,14 +229,12 @@ impl Committer {
     }
 }
 
-/// A failure does not refuse the change: a rebuild also takes the custody from the old index.
-fn mark_custody(volume: &Volume, effect: &Effect) {
-    if let Effect::EnteredCustody(location) = effect
-        && location.address < FIRST_PACKED_ADDRESS
-        && let Err(error) = volume.records.mark_custody(location)
-    {
-        tracing::warn!(%error, alias = %location.alias, "cannot mark a record as custody");
-    }
+/// Returns whether it succeeded. A failure does not refuse the change: a rebuild also takes the custody from the old index.
+fn mark_custody(volume: &Volume, location: &Location) -> bool {
+    let result = volume.records.mark_custody(location);
+    result
+        .inspect_err(|error| tracing::warn!(%error, alias = %location.alias, "cannot mark a record as custody"))
+        .is_ok()
 }
 
 impl Drop for Committer {

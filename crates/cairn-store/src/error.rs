@@ -9,6 +9,8 @@ use cairn_model::observation::{FieldError, ObservationId};
 use rusqlite::{ErrorCode, ffi};
 use rustix::io::Errno;
 
+use crate::index::vfs::MEDIA_ERROR_CODE;
+
 pub(crate) type Result<T, E = StoreError> = std::result::Result<T, E>;
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -123,7 +125,9 @@ impl From<rusqlite::Error> for StoreError {
             _ if extended_code == Some(ffi::SQLITE_IOERR_DATA) => {
                 Self::IndexDamaged(format!("a page fails its checksum: {error}"))
             }
-            _ if extended_code == Some(ffi::SQLITE_IOERR_CORRUPTFS) => Self::IndexUnreadable(error.to_string()),
+            _ if matches!(extended_code, Some(ffi::SQLITE_IOERR_CORRUPTFS | MEDIA_ERROR_CODE)) => {
+                Self::IndexUnreadable(error.to_string())
+            }
             _ if extended_code == Some(ffi::SQLITE_IOERR_SHMSIZE) => {
                 io::Error::new(io::ErrorKind::StorageFull, error).into()
             }

@@ -22,7 +22,7 @@ const READ_BLOCK_BYTES: u64 = 64 << 10;
 pub enum Extracted {
     /// The `payload` matches the envelope.
     Whole { envelope: Envelope, payload: Bytes },
-    /// A record in custody whose payload is incomplete, damaged or unreadable.
+    /// A record whose payload is incomplete, damaged or unreadable. It is in custody, or no index tells what it is.
     Damaged(Envelope),
     /// Describes bytes that may have been an observation.
     Unidentified(String),
@@ -88,7 +88,7 @@ impl Extraction {
                     addresses.start = records.get_range(&location).end;
                     Extracted::Whole { envelope, payload }
                 }
-                None if prefix.class == StorageClass::Custody => Extracted::Damaged(envelope),
+                None if prefix.class == StorageClass::Custody || !has_index => Extracted::Damaged(envelope),
                 None => continue,
             };
             if !visit(extracted) {

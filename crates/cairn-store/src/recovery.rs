@@ -148,8 +148,8 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
         extent.count_written_bytes(row.get_held_bytes());
         partial_extents.insert(row.location.alias, extent);
     }
-    let (undecided, pending_removals) = Default::default();
-    let committer = Committer { index, volume, partials: partial_extents, undecided, pending_removals };
+    let (undecided, pending_removals, unmarked) = Default::default();
+    let committer = Committer { index, volume, partials: partial_extents, undecided, pending_removals, unmarked };
     Ok(RecoveredStore { committer, index_file, state, rebuild_cause, missing_count })
 }
 

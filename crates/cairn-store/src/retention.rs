@@ -17,11 +17,13 @@ use crate::error::Result;
 use crate::index::damage::{DamagedRange, remove_damaged_addresses};
 use crate::index::row::{PayloadRow, find_row};
 use crate::index::write::IndexChange;
-use crate::record::RecordHead;
+use crate::record::{RecordHead, Records};
+use crate::recovery::is_zero;
 use crate::store::Store;
 
 /// A range is read in its rounds 1, 2, 4 and so on up to this one, and then at this interval.
 const MAX_RETRY_INTERVAL_ROUNDS: u64 = 256;
+const READ_BLOCK_BYTES: u64 = 64 << 10;
 
 #[derive(Clone)]
 struct RetainedRange {
@@ -96,6 +98,16 @@ pub fn index_record(
     Ok(replaced)
 }
 
+/// Returns false also if a byte is unreadable, or in a missing or truncated file.
+fn holds_only_zeros(records: &Records, addresses: Range<u64>) -> bool {
+    let is_zero_block = |start: u64| {
+        let mut block = vec![0; READ_BLOCK_BYTES.min(addresses.end - start) as usize];
+        records.segments.read_at(start, &mut block).is_ok() && is_zero(&block)
+    };
+    records.list_short_segments(&addresses).is_ok_and(|segments| segments.is_empty())
+        && addresses.clone().step_by(READ_BLOCK_BYTES as usize).all(is_zero_block)
+}
+
 impl Group<'_, '_> {
     /// [`Outcome::is_complete`] says whether the record got a row. Otherwise its alias is held again, and it is freed.
     pub fn apply_restoration(&mut self, head: &RecordHead) -> ChangeResult {
@@ -150,6 +162,10 @@ impl Store {
                     }
                     let _ = sender.send(result.map(drop));
                 });
+            }
+            // A robot writes zeros ahead of its puts. The next start frees them.
+            if range.alias.is_none() && !addresses.is_empty() && holds_only_zeros(&volume.records, addresses.clone()) {
+                volume.change_retained(|retained| retained.remove_addresses(&addresses));
             }
             Ok(())
         });

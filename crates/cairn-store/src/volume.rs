@@ -66,11 +66,17 @@ pub struct Extent {
     pub envelope: Option<Envelope>,
     /// The index owns the space: the payload is whole, or the store is closing.
     pub is_retained: AtomicBool,
+    /// Its whole record became unreadable, and must stay as it is. No write to it gets a row.
+    pub is_withdrawn: AtomicBool,
     /// The payload bytes that have no disk blocks yet.
     unwritten_bytes: AtomicU64,
 }
 
 impl Extent {
+    pub fn check_writable(&self) -> Result<()> {
+        if self.is_withdrawn.load(Ordering::SeqCst) { Err(StoreError::NotHeld(self.location.alias)) } else { Ok(()) }
+    }
+
     pub fn count_written_bytes(&self, written_bytes: u64) {
         let subtract = |bytes: u64| Some(bytes.saturating_sub(written_bytes));
         let previous = self.unwritten_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, subtract).unwrap_or(0);
@@ -161,8 +167,8 @@ impl Volume {
     pub fn register_extent(self: &Arc<Self>, location: Location, envelope: Option<Envelope>) -> Arc<Extent> {
         self.capacity.add_unwritten_bytes(location.size_bytes.into());
         let unwritten_bytes = AtomicU64::new(location.size_bytes.into());
-        let extent =
-            Arc::new(Extent { volume: self.clone(), location, envelope, is_retained: false.into(), unwritten_bytes });
+        let (volume, (is_retained, is_withdrawn)) = (self.clone(), Default::default());
+        let extent = Arc::new(Extent { volume, location, envelope, is_retained, is_withdrawn, unwritten_bytes });
         if extent.envelope.is_some() {
             self.shared_extents.lock().insert(location.alias, Arc::downgrade(&extent));
         }
@@ -213,6 +219,13 @@ impl Volume {
         drop(space);
     }
 
+    /// Refuses the receptions that share the space of the whole record at `location`, which is about to be retained.
+    pub fn withdraw_extent(&self, location: Location) {
+        if let Some(extent) = self.find_extent(location.alias).filter(|extent| extent.location == location) {
+            extent.is_withdrawn.store(true, Ordering::SeqCst);
+        }
+    }
+
     /// Counts a whole record that has left the index, but must stay on the disk, against the capacity instead.
     pub fn retain_record(&self, location: Location, class: StorageClass) {
         self.space.lock().used_bytes -= get_allocated_bytes(location.size_bytes);
@@ -225,7 +238,7 @@ impl Volume {
         self.change_retained(|retained| retained.remove_addresses(&self.records.get_range(&location)));
         self.space.lock().used_bytes += get_allocated_bytes(location.size_bytes);
         if is_duplicate {
-            self.free_record(location);
+            self.release_whole_record(location);
         }
     }
 

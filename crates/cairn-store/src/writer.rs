@@ -96,8 +96,9 @@ impl RangeWriter {
     fn submit_range(self, envelope: Envelope, hashes: ChunkHashes, class: StorageClass, callback: impl WriteCallback) {
         if let Some(extent) = &self.extent {
             let head = RecordHead { location: extent.location, class, envelope: envelope.clone(), hashes };
-            if let Err(error) = self.store.volume().records.write_head(&head) {
-                return self.report_failure(error.into(), callback);
+            let write_head = |()| Ok(self.store.volume().records.write_head(&head)?);
+            if let Err(error) = extent.check_writable().and_then(write_head) {
+                return self.report_failure(error, callback);
             }
         }
         let Self { extent, store, range, failed_sync_count, .. } = self;
@@ -227,6 +228,7 @@ impl Store {
         let row = self.read_index(|connection| find_row(connection, envelope.alias()))?;
         let allocate = || self.volume().allocate_extent(Location::new(&envelope, 0), Some(&envelope));
         let extent = row.is_none_or(|row| !row.is_whole()).then(allocate).transpose()?;
+        extent.iter().try_for_each(|extent| extent.check_writable())?;
         let first_envelope = extent.as_ref().and_then(|extent| extent.envelope.as_ref()).unwrap_or(&envelope).clone();
         if first_envelope.id() != envelope.id() {
             return Err(StoreError::AliasConflict(envelope.alias()));

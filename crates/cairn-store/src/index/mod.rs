@@ -14,7 +14,7 @@ pub mod row;
 pub mod streams;
 pub mod summaries;
 pub mod tiles;
-mod vfs;
+pub mod vfs;
 pub mod write;
 
 pub const INDEX_FILE: &str = "index.sqlite";

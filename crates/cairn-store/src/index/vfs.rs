@@ -12,6 +12,8 @@ use rusqlite::{Connection, ffi};
 use super::page_checksum::{PAGE_BYTES, Page, PageState, TRAILER_BYTES, seal_page, unseal_page};
 
 const VFS_NAME: &CStr = c"cairn";
+/// Replaces `SQLITE_IOERR_CORRUPTFS`, which a statement reports as `SQLITE_CORRUPT`. SQLite itself never returns this one.
+pub const MEDIA_ERROR_CODE: c_int = ffi::SQLITE_IOERR_VNODE;
 
 /// Follows the default VFS's own state in the memory of each open file. The file's `pMethods` points to it.
 #[repr(C)]
@@ -97,7 +99,10 @@ unsafe extern "C" fn read_file(file: *mut ffi::sqlite3_file, buffer: *mut c_void
     let read_bytes = || unsafe { get_original_methods(file).xRead.unwrap()(file, buffer, length, offset) };
     let code = match read_bytes() {
         // A media error may be transient, and would cost a rebuild.
-        ffi::SQLITE_IOERR_CORRUPTFS => read_bytes(),
+        ffi::SQLITE_IOERR_CORRUPTFS => match read_bytes() {
+            ffi::SQLITE_IOERR_CORRUPTFS => MEDIA_ERROR_CODE,
+            code => code,
+        },
         code => code,
     };
     if length as usize != PAGE_BYTES || ![ffi::SQLITE_OK, ffi::SQLITE_IOERR_SHORT_READ].contains(&code) {
@@ -163,5 +168,38 @@ unsafe extern "C" fn map_shared_memory(
             return ffi::SQLITE_FULL;
         }
         code
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::{self, File};
+    use std::os::fd::AsRawFd;
+
+    use crate::error::StoreError;
+    use crate::index::INDEX_FILE;
+    use crate::index::file::IndexFile;
+    use crate::index::read::read_entries;
+
+    #[test]
+    fn a_media_error_during_a_statement_is_not_taken_for_damage() {
+        let directory = tempfile::tempdir().unwrap();
+        let index_file = IndexFile::with_checksums(directory.path());
+        let connection = index_file.open_writer().unwrap();
+        super::reserve_trailers(&connection);
+        connection.execute_batch("CREATE TABLE entries (key, value)").unwrap();
+        drop(connection);
+        let connection = index_file.open_reader().unwrap();
+        connection.execute_batch("BEGIN; SELECT count(*) FROM sqlite_schema").unwrap();
+        let path = directory.path().join(INDEX_FILE).canonicalize().unwrap();
+        let mut descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten();
+        let entry = descriptors.find(|entry| fs::read_link(entry.path()).is_ok_and(|target| target == path)).unwrap();
+        let descriptor = entry.file_name().to_str().unwrap().parse().unwrap();
+        // A read of this file at a low offset fails with EIO.
+        let unreadable_file = File::open("/proc/self/mem").unwrap();
+        // SAFETY: both descriptors are open, and the connection still owns `descriptor` afterwards.
+        assert_eq!(unsafe { libc::dup2(unreadable_file.as_raw_fd(), descriptor) }, descriptor);
+        let result = read_entries(&connection);
+        assert!(matches!(result, Err(StoreError::IndexUnreadable(_))), "{result:?}");
     }
 }

@@ -46,16 +46,10 @@ pub fn find_rows_without_records(
     }
     let (mut missing_rows, mut probed_rows) = (BTreeMap::new(), Vec::new());
     for segment in start_address / SEGMENT_BYTES..end_address.div_ceil(SEGMENT_BYTES) {
-        let addresses = segment * SEGMENT_BYTES..(segment + 1) * SEGMENT_BYTES;
-        let file_end = addresses.start + records.segments.read_file_length(segment)?;
-        if file_end < addresses.end {
-            let crossing_row = find_row_below(connection, file_end)?.filter(|row| row.get_held_end() > file_end);
-            let later_rows = select_range(connection, file_end..addresses.end)?;
-            let absent_rows = crossing_row.into_iter().chain(later_rows);
-            missing_rows.extend(absent_rows.map(|row| (row.arrival, MissingRow { row, is_unreadable: false })));
-        }
+        let (file_addresses, absent_rows) = examine_segment(connection, records, segment)?;
+        missing_rows.extend(absent_rows.into_iter().map(|row| (row.arrival, MissingRow { row, is_unreadable: false })));
         if is_exhaustive || suspect_segments.contains(&segment) {
-            probed_rows.extend(probe_heads(records, select_range(connection, addresses.start..file_end)?)?);
+            probed_rows.extend(probe_heads(records, select_range(connection, file_addresses)?)?);
         }
     }
     let partial_rows = select_rows(connection, "INDEXED BY partial_payloads WHERE chunks IS NOT NULL", [])?;
@@ -63,6 +57,27 @@ pub fn find_rows_without_records(
         missing_rows.entry(missing.row.arrival).or_insert(missing);
     }
     Ok(missing_rows.into_values().collect())
+}
+
+/// Returns the rows whose records reach into a missing or truncated file. One that crosses two such files is repeated.
+pub fn find_rows_beyond_files(connection: &Connection, records: &Records) -> Result<Vec<PayloadRow>> {
+    let last_row = find_row_below(connection, FIRST_PACKED_ADDRESS)?;
+    let mut rows = Vec::new();
+    for segment in 0..last_row.map_or(0, |row| row.location.get_end_address().div_ceil(SEGMENT_BYTES)) {
+        rows.extend(examine_segment(connection, records, segment)?.1);
+    }
+    Ok(rows)
+}
+
+/// Returns the addresses that the file of `segment` has, and the rows whose records reach beyond them in that segment.
+fn examine_segment(connection: &Connection, records: &Records, segment: u64) -> Result<(Range<u64>, Vec<PayloadRow>)> {
+    let addresses = segment * SEGMENT_BYTES..(segment + 1) * SEGMENT_BYTES;
+    let (file_end, mut rows) = (addresses.start + records.segments.read_file_length(segment)?, Vec::new());
+    if file_end < addresses.end {
+        rows.extend(find_row_below(connection, file_end)?.filter(|row| row.get_held_end() > file_end));
+        rows.extend(select_range(connection, file_end..addresses.end)?);
+    }
+    Ok((addresses.start..file_end, rows))
 }
 
 fn find_row_below(connection: &Connection, address: u64) -> Result<Option<PayloadRow>> {

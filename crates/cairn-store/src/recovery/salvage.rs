@@ -1,4 +1,4 @@
-//! What a rebuild takes from a damaged index: the control records, the custody, and the sole copies to find again.
+//! What a rebuild takes from a damaged index: the control records, the custody, and the records to find again.
 //!
 //! It is kept in the file `rebuild` from before the index is deleted until the new one is complete. A start that finds
 //! the file begins the rebuild again, so a crash during a rebuild loses nothing.
@@ -17,11 +17,12 @@ use cairn_model::storage::LostPayload;
 use prost::Message;
 use rusqlite::Connection;
 
+use super::probe::find_rows_beyond_files;
 use crate::directory::{
     DAMAGED_GENERATION, Directory, read_generation, remove_if_present, sync_directory, write_file_atomically,
 };
 use crate::error::{Result, StoreError, ignore_not_found, is_media_error};
-use crate::index::damage::{DamagedRange, insert_damaged_range, insert_loss, read_losses};
+use crate::index::damage::{DamagedRange, insert_damaged_range, insert_loss, read_damaged_ranges, read_losses};
 use crate::index::file::IndexFile;
 use crate::index::read::{read_alias_set, read_entries};
 use crate::index::row::find_row;
@@ -63,6 +64,36 @@ impl SoleCopy {
     }
 }
 
+/// Addresses that reach into a missing or truncated file. No new record may go there, since the file may be restored.
+#[derive(Message)]
+struct AbsentRange {
+    #[prost(fixed64, optional, tag = "1")]
+    stream: Option<u64>,
+    #[prost(uint32, optional, tag = "2")]
+    sequence: Option<u32>,
+    #[prost(uint64, tag = "3")]
+    start_address: u64,
+    #[prost(uint64, tag = "4")]
+    end_address: u64,
+}
+
+impl From<DamagedRange> for AbsentRange {
+    fn from(DamagedRange { addresses, alias }: DamagedRange) -> Self {
+        let (stream, sequence) = alias.map(|alias| (alias.stream.0, alias.sequence)).unzip();
+        Self { stream, sequence, start_address: addresses.start, end_address: addresses.end }
+    }
+}
+
+impl From<&AbsentRange> for DamagedRange {
+    fn from(range: &AbsentRange) -> Self {
+        let to_alias = |(stream, sequence)| Alias { stream: StreamId(stream), sequence };
+        Self {
+            addresses: range.start_address..range.end_address,
+            alias: range.stream.zip(range.sequence).map(to_alias),
+        }
+    }
+}
+
 #[derive(Message)]
 pub struct Salvage {
     #[prost(message, repeated, tag = "1")]
@@ -72,6 +103,8 @@ pub struct Salvage {
     /// A record's own mark of custody may not have been written.
     #[prost(message, optional, tag = "3")]
     custody: Option<EncodedAliasSet>,
+    #[prost(message, repeated, tag = "4")]
+    absent_ranges: Vec<AbsentRange>,
 }
 
 pub fn is_rebuild_unfinished(directory: &Path) -> io::Result<bool> {
@@ -134,6 +167,9 @@ impl Salvage {
         {
             salvage.custody = read_alias_set(connection, "custody").ok().map(|custody| custody.to_encoded());
         }
+        if let Ok(connection) = &connection {
+            salvage.absent_ranges = list_absent_ranges(connection, records)?.into_iter().map(Into::into).collect();
+        }
         if connection.as_ref().is_ok_and(|connection| has_lost_commits(connection, &directory.path)) {
             tracing::error!("the latest control records are lost");
             directory.quarantine.mark_control_records_lost()?;
@@ -171,6 +207,7 @@ impl Salvage {
     /// Fills an empty index. Indexing a whole payload then removes its loss.
     pub fn restore_tables(&self, change: &IndexChange) -> Result<()> {
         self.entries.iter().try_for_each(|entry| change.set_entry(&entry.key, Some(&entry.value)))?;
+        self.absent_ranges.iter().try_for_each(|range| insert_damaged_range(change.connection, &range.into()))?;
         for copy in &self.sole_copies {
             let alias = Alias { stream: StreamId(copy.stream), sequence: copy.sequence };
             insert_loss(change.connection, &LostPayload { alias, id_prefix: copy.id_prefix })?;
@@ -199,6 +236,28 @@ fn list_sole_copies(connection: &Connection, records: &Records) -> Vec<SoleCopy>
         }
     }
     copies
+}
+
+/// Returns the absent ranges that a start has recorded, or would record. Skips the tables that are damaged.
+fn list_absent_ranges(connection: &Connection, records: &Records) -> Result<Vec<DamagedRange>> {
+    let mut ranges = Vec::new();
+    for range in read_damaged_ranges(connection).unwrap_or_default() {
+        if !records.list_short_segments(&range.addresses)?.is_empty() {
+            ranges.push(range);
+        }
+    }
+    let rows = match find_rows_beyond_files(connection, records) {
+        Err(error) if error.is_index_damage() => Vec::new(),
+        result => result?,
+    };
+    if !rows.is_empty() {
+        let custody = read_alias_set(connection, "custody").ok();
+        let may_be_custody = |alias| custody.as_ref().is_none_or(|custody| custody.contains(alias));
+        for row in rows.iter().filter(|row| row.is_whole() && may_be_custody(row.location.alias)) {
+            ranges.push(DamagedRange { addresses: records.get_range(&row.location), alias: Some(row.location.alias) });
+        }
+    }
+    Ok(ranges)
 }
 
 fn has_lost_commits(connection: &Connection, directory: &Path) -> bool {

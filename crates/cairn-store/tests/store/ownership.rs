@@ -94,6 +94,9 @@ fn the_directory_of_another_fleet_is_refused() {
     drop(disk.open_store());
     delete_index(&disk);
     check_refusal();
+    // With neither, the signatures of the records tell.
+    fs::remove_file(disk.path().join("owner.json")).unwrap();
+    check_refusal();
     check_samples(&disk.open_store(), 0..4);
 }
 
@@ -139,9 +142,10 @@ fn the_quarantine_keeps_records_with_a_wrong_payload_or_envelope() {
 
 #[test]
 fn a_record_with_another_nonce_needs_a_valid_signature() {
-    let mut disk = fill_disk(ROBOT);
-    copy_bundle_identity(&disk);
-    delete_index(&disk);
+    let mut disk = Disk::new(ROBOT);
     disk.config.owner_fleet = Some(OwnerFleet { hash: blake3::hash(b"other"), signer: Arc::new(OtherFleetSigner) });
+    drop(disk.open_store());
+    fs::copy(fill_disk(ROBOT).path().join(SEGMENT), disk.path().join(SEGMENT)).unwrap();
+    delete_index(&disk);
     assert!(disk.restore_store().1.held.is_empty());
 }

@@ -87,3 +87,22 @@ fn a_rebuild_keeps_custody_whose_mark_could_not_be_written() {
         }
     }
 }
+
+#[test]
+fn a_custody_mark_that_failed_is_written_by_the_next_group() {
+    let (mut disk, is_failing) = (Disk::new(ROBOT), Arc::new(AtomicBool::new(false)));
+    let flag = is_failing.clone();
+    disk.config.fault_injector = Arc::new(move |step| match step {
+        DurableStep::WriteSegment if flag.load(Ordering::SeqCst) => Err(io::Error::other("injected")),
+        _ => Ok(()),
+    });
+    let store = disk.open_store();
+    receive_sample(&store, &create_sample(0)).unwrap();
+    is_failing.store(true, Ordering::SeqCst);
+    commit_transaction(&store, Transaction { to_custody: create_set([0]), ..Transaction::default() }).unwrap();
+    is_failing.store(false, Ordering::SeqCst);
+    commit_transaction(&store, Transaction::default()).unwrap();
+    drop(store);
+    delete_index(&disk);
+    assert_eq!(disk.restore_store().1.custody, create_set([0]));
+}

@@ -303,3 +303,64 @@ fn a_repair_adopts_a_corrupt_record_that_a_backup_has_restored() {
     drop(disk.open_store());
     assert_eq!(repair_directory(&disk.config, false).unwrap().verified_count, 4);
 }
+
+#[test]
+fn a_rebuild_writes_no_record_where_a_missing_segment_was() {
+    for (node, is_started_first) in [(ROBOT, true), (STATION, true), (STATION, false), (SATELLITE, false)] {
+        let disk = fill_disk(node);
+        let (path, moved_path) = (disk.path().join(SEGMENT), disk.path().join("moved"));
+        fs::rename(&path, &moved_path).unwrap();
+        if is_started_first {
+            drop(disk.open_store());
+        }
+        for sequence in 4..6 {
+            repair_directory(&disk.config, true).unwrap();
+            put_sample(&disk.open_store(), &create_sample(sequence)).unwrap();
+            assert!(!path.exists(), "{node:?}, started first: {is_started_first}");
+        }
+        fs::rename(&moved_path, &path).unwrap();
+        check_samples(&disk.open_store(), 0..6);
+    }
+}
+
+#[test]
+fn a_stalled_reception_does_not_cost_the_retained_record_that_it_shares() {
+    for (node, is_restarted) in [(STATION, false), (SATELLITE, false), (SATELLITE, true)] {
+        let (mut disk, sample) = (Disk::new(node), create_sample(0));
+        let is_failing = add_read_switch(&mut disk);
+        let mut store = disk.open_store();
+        let mut stalled = store.begin_reception(sample.to_frame(sample.get_range(), TransferClass::Archive)).unwrap();
+        stalled.write_bytes(sample.get_bytes(0..CHUNK_BYTES)).unwrap();
+        receive_range(&store, &sample, sample.get_range(), TransferClass::Archive).unwrap();
+        is_failing.store(true, Ordering::SeqCst);
+        check_sample(&store, &sample).unwrap_err();
+        is_failing.store(false, Ordering::SeqCst);
+        if node == STATION {
+            let _ = receive_sample(&store, &sample);
+        }
+        let _ = wait_for_callback(|callback| stalled.finish(callback));
+        if is_restarted {
+            drop(store);
+            store = disk.open_store();
+        }
+        store.retry_retained_records().unwrap();
+        check_samples(&store, [0]);
+        assert!(store.is_in_custody(sample.alias()).unwrap(), "{node:?}, restarted: {is_restarted}");
+    }
+}
+
+#[test]
+fn zeros_that_a_start_could_not_read_are_no_loss_once_they_are_readable() {
+    let mut disk = fill_disk(ROBOT);
+    let mut file = fs::File::options().append(true).open(disk.path().join(SEGMENT)).unwrap();
+    io::Write::write_all(&mut file, &vec![0; 200_000]).unwrap();
+    let is_failing = add_read_switch(&mut disk);
+    is_failing.store(true, Ordering::SeqCst);
+    let store = disk.open_store();
+    store.retry_retained_records().unwrap();
+    assert_eq!(store.read_damage_report().unwrap().list_unreported_losses().len(), 5);
+    is_failing.store(false, Ordering::SeqCst);
+    store.retry_retained_records().unwrap();
+    let report = store.read_damage_report().unwrap();
+    assert_eq!((report.list_unreported_losses(), report.list_warnings()), (vec![], vec![]));
+}

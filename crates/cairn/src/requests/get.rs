@@ -1,7 +1,7 @@
 //! `cairn get`.
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -9,7 +9,7 @@ use cairn_client::Observation;
 use cairn_node::config::Scope;
 
 use crate::connection::Connection;
-use crate::output::{Output, format_bytes, format_fields, format_variant, sync_directory, write_stdout};
+use crate::output::{Output, format_bytes, format_fields, format_variant, sync_directory, sync_stdout, write_stdout};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -30,7 +30,10 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         if let Some(path) = &arguments.payload_path {
             let payload = client.get_payload(&observation.header).await?;
             if path.as_os_str() == "-" {
-                return write_stdout(&payload);
+                write_stdout(&payload)?;
+                // A failed flush to a closed pipe would fail again.
+                return sync_stdout()
+                    .or_else(|error| if error.kind() == ErrorKind::BrokenPipe { Ok(()) } else { Err(error.into()) });
             }
             write_new_file(path, &payload).with_context(|| format!("cannot write {}", path.display()))?;
         }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use cairn_client::{Client, Role};
+use cairn_core::inspection::decode_lost_aliases;
 use cairn_model::alias::AliasSet;
 use cairn_model::chunk::ChunkHashes;
 use cairn_model::envelope::Envelope;
@@ -176,7 +177,11 @@ impl Source {
                     let _ = send_finding(sender, Finding::Absent(payload));
                 }
             })?;
-            for alias in index.list_lost_aliases()?.difference(extracted).iter() {
+            let mut lost = index.list_lost_aliases()?;
+            for (key, value) in index.read_entries()? {
+                lost.insert_all(&decode_lost_aliases(&key, &value).unwrap_or_default());
+            }
+            for alias in lost.difference(extracted).iter() {
                 let _ =
                     send_finding(sender, Finding::Damage(format!("{} has lost alias {alias}", directory.display())));
             }

@@ -20,7 +20,7 @@ pub fn find_data_directories(path: &Path, problems: &mut Vec<String>) -> Result<
             let owner = Extraction::new(&data_directory).read_node_name();
             if Extraction::is_data_directory(&data_directory)? && owner.is_none_or(|owner| owner == name) {
                 candidates.push(data_directory);
-            } else if !data_directory.ends_with(BUNDLED_DATA_DIRECTORY) {
+            } else if std::path::absolute(&data_directory)? != std::path::absolute(&candidates[1])? {
                 problems.push(format!(
                     "data_directory {data_directory:?} of {config_path:?} has no store of node {name:?}; import that \
                      disk's directory itself"

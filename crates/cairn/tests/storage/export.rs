@@ -21,6 +21,7 @@ async fn a_failed_sync_of_any_output_fails_the_command() {
         (vec!["export", "--payloads", "payloads"], format!("payloads/{}/", &id[..2])),
         (vec!["export"], "stdout".into()),
         (vec!["get", &id, "-o", "payload"], "payload".into()),
+        (vec!["get", &id, "-o", "-"], "stdout".into()),
     ];
     for (arguments, failing_prefix) in cases {
         for is_failing in [false, true] {

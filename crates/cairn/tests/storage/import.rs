@@ -119,3 +119,53 @@ fn import_reports_a_damaged_head_without_an_index_and_in_the_quarantine() {
     let (is_success, output) = run_import(&robot, &north);
     assert!(!is_success && output.contains("is not signed"), "{output}");
 }
+
+#[test]
+fn import_fails_without_a_configured_directory_that_is_also_named_data() {
+    let directory = tempfile::tempdir().unwrap();
+    let (north, robot) = prepare_import(directory.path());
+    edit_config(&robot, |config| {
+        config["data_directory"] = directory.path().join("disk/data").to_str().unwrap().into();
+    });
+    let (is_success, output) = run_import(&robot, &north);
+    assert!(!is_success && output.contains("has no store of node"), "{output}");
+}
+
+#[tokio::test]
+async fn import_reports_the_losses_that_only_the_robots_status_lists() {
+    let directory = tempfile::tempdir().unwrap();
+    let (north, robot) = prepare_import(directory.path());
+    let path = robot.join("data/segments/00000000");
+    let bytes = fs::read(&path).unwrap();
+    fs::write(&path, vec![0; bytes.len()]).unwrap();
+    let process = NodeProcess::start(&robot);
+    let lost_count = process.build_client().get_status().await.unwrap().lost.len();
+    assert!(lost_count > 0);
+    // The robot's own records take over the losses from the store.
+    let is_taken_over = || {
+        let index = cairn_store::IndexView::open(&robot.join("data")).unwrap().unwrap();
+        index.list_lost_aliases().is_ok_and(|aliases| aliases.is_empty())
+    };
+    assert!((0..6000).any(|_| (std::thread::sleep(std::time::Duration::from_millis(10)), is_taken_over()).1));
+    drop(process);
+    let (is_success, output) = run_import(&robot, &north);
+    assert!(!is_success && output.matches("has lost alias").count() == lost_count, "{output}");
+}
+
+#[test]
+fn import_reports_a_cached_record_that_it_cannot_verify_without_an_index() {
+    let directory = tempfile::tempdir().unwrap();
+    let (north, robot) = prepare_import(directory.path());
+    for suffix in ["", "-wal", "-shm"] {
+        let _ = fs::remove_file(robot.join(format!("data/index.sqlite{suffix}")));
+    }
+    let path = robot.join("data/segments/00000000");
+    let mut bytes = fs::read(&path).unwrap();
+    // The first record gets the mark of cache, and wrong bytes after its envelope.
+    let envelope_bytes = usize::from(u16::from_be_bytes([bytes[17], bytes[18]]));
+    bytes[8] = 0xCA;
+    bytes[19 + envelope_bytes..][..512].iter_mut().for_each(|byte| *byte ^= 0xFF);
+    fs::write(path, bytes).unwrap();
+    let (is_success, output) = run_import(&robot, &north);
+    assert!(!is_success && output.contains("is incomplete or damaged"), "{output}");
+}
