@@ -45,6 +45,9 @@ const TRANSFER_ABORTED: u8 = 0;
 const MAX_REASON_LENGTH: usize = 200;
 /// In real time, because an accelerated clock does not make a busy peer confirm a handshake sooner.
 const MIN_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// On a link that is slower than published, the confirmation waits behind up to this many full packets. The air time of
+/// one is about what the round trip exceeds the published one by.
+const HANDSHAKE_PACKET_COUNT: u32 = 24;
 
 /// An established, authenticated connection.
 pub(crate) struct Link {
@@ -104,8 +107,9 @@ impl Link {
     /// Completes if the peer does not confirm a dialer's handshake in time. quinn repeats a lost last flight with the
     /// back-off of the dial's earlier packets, which after a late answer exceeds the idle timeout.
     async fn wait_for_stalled_handshake(&self) -> anyhow::Error {
-        let timeout =
-            self.get_profile().get_dial_timeout().max(3 * self.connection.rtt()).max(MIN_CONFIRMATION_TIMEOUT);
+        let (profile, rtt) = (self.get_profile(), self.connection.rtt());
+        let queue_delay = HANDSHAKE_PACKET_COUNT * rtt.saturating_sub(profile.estimate_rtt());
+        let timeout = profile.get_dial_timeout().max(3 * rtt).max(queue_delay).max(MIN_CONFIRMATION_TIMEOUT);
         tokio::time::sleep(timeout).await;
         let frames = self.connection.stats().frame_rx;
         if self.connection.side().is_server() || frames.handshake_done > 0 || frames.stream > 0 {

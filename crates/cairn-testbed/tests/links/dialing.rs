@@ -132,3 +132,19 @@ async fn payload_flows_on_a_link_at_4800_bps_that_is_published_at_2_mbps() {
     let first_payload = cairn_node::event_log::NodeEvent::FirstPayloadReceived { peer: ROBOT };
     assert!(network.read_events(SATELLITE).iter().any(|(_, event)| *event == first_payload), "no payload within 20 s");
 }
+
+/// With a published loss, each flight is sent twice, and the confirmation of the handshake waits 4 s behind the copies.
+#[tokio::test]
+async fn dialer_waits_for_the_confirmation_on_a_link_that_its_handshake_has_filled() {
+    // The published loss is too small to drop a packet.
+    let contact = Contact { is_half_duplex: true, loss: 1e-9, ..build_contact(ROBOT, SATELLITE, 0..DAY_S) };
+    let mut network = Network::create(&NODES[..4], &[contact], 1.0);
+    for (sender, receiver) in [(ROBOT, SATELLITE), (SATELLITE, ROBOT)] {
+        network.emulator.override_link(sender, receiver, |link| link.rate_factor = 0.015);
+    }
+    let [robot, satellite] = start_pair(&network);
+    let id = put_observation(robot.handle(), 1, 1000).await.unwrap().id;
+    network.start_clock(&[]);
+    wait_for_payload(&satellite, id).await;
+    assert_eq!(crate::transport::count_opened_links(&network, ROBOT), 1);
+}
