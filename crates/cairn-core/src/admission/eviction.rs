@@ -4,6 +4,7 @@
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::fleet::Role;
 use cairn_model::item::Item;
 use cairn_model::message::OfferEntry;
 use cairn_model::storage::get_allocated_bytes;
@@ -236,7 +237,15 @@ impl Eviction {
         }
         victims.retain_mut(|victim| {
             let Some(tier) = get_tier(victim.alias) else { return false };
-            victim.tier = if self.is_pinned(victim.alias, now) { tier.max(Tier::Pinned) } else { tier };
+            victim.tier = tier;
+            match self.is_pinned(victim.alias, now) {
+                // A repeated query would stop all relaying, so a listed payload is only the last of its tier.
+                true if context.role == Role::Satellite && class == TransferClass::Replication => {
+                    victim.score = f32::MAX
+                }
+                true => victim.tier = tier.max(Tier::Pinned),
+                false => {}
+            }
             let is_needed = (Tier::Unreplicated..=Tier::Relayed).contains(&victim.tier);
             if is_needed && inventory.partials().contains_key(&victim.alias) {
                 // Its other ranges may never come, and it takes the space of the whole.

@@ -7,12 +7,12 @@ use cairn_model::alias::AliasSet;
 use cairn_model::fleet::{Fleet, Member, NodeId, Role};
 use cairn_model::grid::Position;
 use cairn_model::item::{CHUNK_BYTES, Item};
-use cairn_model::message::{Message, Neighbors, Offer, OfferEntry, OfferStatus, Reply};
+use cairn_model::message::{Inventory, Message, Neighbors, Offer, OfferEntry, OfferStatus, Reply};
 use cairn_model::observation::Metadata;
 use cairn_model::plan::{Contact, ContactPlan};
 use cairn_model::record::{Record, RecordKind};
 use cairn_model::record_body::{Demand, EncodedTarget, Forecast, RelayRequest, encode_region};
-use cairn_model::storage::StorageClass;
+use cairn_model::storage::{StorageClass, get_allocated_bytes};
 use cairn_model::transfer::TransferClass;
 use prost::Message as _;
 
@@ -154,15 +154,29 @@ fn list_relay_targets(station: &Harness) -> Vec<u32> {
     request.map_or_else(Vec::new, |record| RelayRequest::decode(record.body()).unwrap().running_stations)
 }
 
+/// Returns a station whose only terrestrial link leads to a neighbour of the station with the index 5.
+fn create_station_with_second_hop() -> Harness {
+    let mut station = Harness::new(STATION);
+    let mut fleet = Fleet::clone(&station.config.fleet);
+    fleet.nodes.push(Member { name: "station-2".into(), role: Role::Station, is_revoked: false });
+    station.pass_event(Event::FleetChanged { fleet: fleet.into() });
+    station.open_link(SECOND_STATION);
+    station.pass_message(SECOND_STATION, Message::Neighbors(Neighbors { stations: vec![2, 5], lagging: vec![] }));
+    station
+}
+
+/// Compares `station`, which holds the item 0, with a second station that holds nothing.
+fn report_empty_archive(station: &mut Harness) {
+    for bucket in 0..64 {
+        station.pass_message(SECOND_STATION, Message::Inventory(Inventory { bucket, ..Inventory::default() }));
+    }
+    station.pass_event(Event::Loaded { items: vec![create_item(0)] });
+}
+
 #[test]
 fn station_behind_a_full_one_is_a_relay_target() {
     for (status, expected) in [(OfferStatus::Granted, vec![]), (OfferStatus::NoSpace, vec![5])] {
-        let mut station = Harness::new(STATION);
-        let mut fleet = Fleet::clone(&station.config.fleet);
-        fleet.nodes.push(Member { name: "station-2".into(), role: Role::Station, is_revoked: false });
-        station.pass_event(Event::FleetChanged { fleet: fleet.into() });
-        station.open_link(SECOND_STATION);
-        station.pass_message(SECOND_STATION, Message::Neighbors(Neighbors { stations: vec![2, 5], lagging: vec![] }));
+        let mut station = create_station_with_second_hop();
         station.store_in_custody(0);
         station.pass_reply(SECOND_STATION, status);
         (0..6).for_each(|_| station.advance_clock(100_000));
@@ -228,4 +242,53 @@ fn download_that_a_put_has_cancelled_is_asked_for_again() {
     let names_last = |sent: &Message| matches!(sent, Message::Unstored(aliases) if aliases.to_set().unwrap().contains(create_alias(last)));
     assert!(robot.sent.iter().any(names_last), "the cancelled download was not asked for again");
     assert_eq!(offer_delivery(&mut robot, last, false), OfferStatus::Granted);
+}
+
+#[test]
+fn only_on_a_satellite_does_a_relayed_copy_displace_a_listed_payload() {
+    for (id, class, expected) in [
+        (SATELLITE, TransferClass::Replication, OfferStatus::Granted),
+        (SATELLITE, TransferClass::Delivery, OfferStatus::NoSpace),
+        (SECOND_ROBOT, TransferClass::Replication, OfferStatus::NoSpace),
+    ] {
+        let mut node = Harness::new(id);
+        node.open_link(STATION);
+        let item_count = (node.node.get_status().capacity_bytes / get_allocated_bytes(SIZE_BYTES)) as u32;
+        for station in [STATION, SECOND_STATION] {
+            node.pass_record(STATION, &sign_incarnations(station, 1, &[1], &[]));
+            node.pass_record(STATION, &sign_receipt(station, 1, &Vec::from_iter(0..item_count)));
+        }
+        for sequence in 0..item_count {
+            node.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(STATION));
+        }
+        node.pass_event(Event::Pinned { aliases: node.held.clone() });
+        node.sent.clear();
+        let entries = vec![OfferEntry::new(create_alias(item_count), SIZE_BYTES, &(0..SIZE_BYTES), class)];
+        node.pass_message(STATION, Message::Offer(Offer { entries, ..Offer::default() }));
+        let get_status = |sent: &Message| if let Message::Reply(reply) = sent { reply.statuses().next() } else { None };
+        assert_eq!(node.sent.iter().find_map(get_status), Some(expected), "{id:?} {class:?}");
+    }
+}
+
+#[test]
+fn new_item_queues_behind_a_saved_one_that_a_station_missed_in_a_short_outage() {
+    let (mut station, holders) = (Harness::new(STATION), [5, 6].map(NodeId));
+    let mut fleet = Fleet::clone(&station.config.fleet);
+    let create_member = |name: &str| Member { name: name.into(), role: Role::Station, is_revoked: false };
+    fleet.nodes.extend(["station-2", "station-3"].map(create_member));
+    station.pass_event(Event::FleetChanged { fleet: fleet.into() });
+    station.store_in_custody(0);
+    station.open_link(holders[0]);
+    for holder in holders {
+        station.pass_record(holders[0], &sign_incarnations(holder, 1, &[1], &[]));
+        station.pass_record(holders[0], &sign_receipt(holder, 1, &[0]));
+    }
+    station.open_link(SECOND_STATION);
+    station.sent.clear();
+    report_empty_archive(&mut station);
+    station.store_range(1, 0..SIZE_BYTES, StorageClass::Custody, Some(holders[0]));
+    let get_offer = |sent: &Message| if let Message::Offer(offer) = sent { Some(offer.clone()) } else { None };
+    let entries = station.sent.iter().filter_map(get_offer).flat_map(|offer| offer.entries);
+    let offered = Vec::from_iter(entries.map(|entry| (entry.alias().sequence, entry.get_class())));
+    assert_eq!(offered, [(0, TransferClass::Replication), (1, TransferClass::Replication)]);
 }

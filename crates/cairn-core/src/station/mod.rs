@@ -370,9 +370,10 @@ impl Station {
     fn enqueue_loaded(&mut self, services: &mut Services, peer: NodeId, key: Option<GroupKey>, items: &[Arc<Item>]) {
         let Services { context, ledger, links, robot_relay, .. } = services;
         let Some(link) = links.get_mut(peer) else { return };
-        if key.is_some_and(|key| self.backlog.is_old(key))
-            && !(self.backbone.is_ample(peer) && has_elapsed(context.now, link.opened_at(), FIRST_COMPARISON_MS))
-        {
+        let is_new_link = !has_elapsed(context.now, link.opened_at(), FIRST_COMPARISON_MS);
+        let is_old = key.is_some_and(|key| self.backlog.is_old(key));
+        let has_missed = is_new_link && key.is_some() && items.iter().any(|item| ledger.is_saved(item.alias));
+        if has_missed || (is_old && (is_new_link || !self.backbone.is_ample(peer))) {
             self.backbone.start_repair(peer);
         }
         for item in items {
