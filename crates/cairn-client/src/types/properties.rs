@@ -30,17 +30,24 @@ fn remove_whitespace(json: &str) -> String {
     json.chars().filter(is_significant).collect()
 }
 
+/// serde_json refuses an object whose first key is its private one. A put has no such object, unless release 0.3.0 or an
+/// earlier one has accepted it. That key then loses its `$`.
+fn build_raw_value(json: &str) -> serde_json::Result<Box<RawValue>> {
+    RawValue::from_string(json.replace(r#"{"$serde_json::private::RawValue""#, r#"{"serde_json::private::RawValue""#))
+}
+
 impl FromStr for Properties {
     type Err = serde_json::Error;
 
     fn from_str(text: &str) -> serde_json::Result<Self> {
-        Ok(Self { members: serde_json::from_str(text)?, text: RawValue::from_string(remove_whitespace(text))? })
+        Ok(Self { members: serde_json::from_str(text)?, text: build_raw_value(&remove_whitespace(text))? })
     }
 }
 
 impl From<Map<String, Value>> for Properties {
     fn from(members: Map<String, Value>) -> Self {
-        Self { text: serde_json::value::to_raw_value(&members).expect("a map is valid JSON"), members }
+        let text = serde_json::to_string(&members).expect("a map is valid JSON");
+        Self { text: build_raw_value(&text).expect("a map is valid JSON"), members }
     }
 }
 

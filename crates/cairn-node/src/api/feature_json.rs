@@ -153,7 +153,14 @@ pub fn append_feature(
     append_name(buffer, header.media_type);
     buffer.extend(br#"","properties":"#);
     // A valid header holds a JSON object or the empty string.
-    buffer.extend(if header.properties.is_empty() { b"{}" } else { header.properties });
+    // Only such a text can have the key that would make the whole answer unreadable for the Rust client.
+    if header.properties.iter().any(|byte| matches!(byte, b'$' | b'\\')) {
+        let properties: cairn_client::Properties =
+            String::from_utf8_lossy(header.properties).parse().unwrap_or_default();
+        buffer.extend(properties.to_string().as_bytes());
+    } else {
+        buffer.extend(if header.properties.is_empty() { b"{}" } else { header.properties });
+    }
     buffer.extend(br#","size_bytes":"#);
     append_integer(buffer, header.size_bytes.into());
     buffer.extend(br#","payload_hash":""#);

@@ -41,7 +41,12 @@ pub fn build_metadata(
         supersedes: parameters.supersedes.as_deref().map_or(Ok(Vec::new()), parse_ids)?,
     };
     if let Ok(properties) = serde_json::from_str(&metadata.properties) {
-        check_depth("properties", &properties)?;
+        check_depth("properties", &serde_json::Value::Object(properties))?;
+        if serde_json::value::RawValue::from_string(metadata.properties.trim().into()).is_err() {
+            let reason =
+                "an object starts with the key $serde_json::private::RawValue, which the Rust client cannot read";
+            return Err(ApiError::for_field("properties", &metadata.properties, reason));
+        }
     }
     if metadata.get_header_format() > fleet.header_format {
         let field = if metadata.outline.is_some() { "footprint" } else { "supersedes" };

@@ -28,6 +28,25 @@ async fn properties_keep_their_numbers_in_every_response() {
     }
 }
 
+#[tokio::test]
+async fn a_key_that_the_json_parser_reserves_is_refused() {
+    let node = TestNode::start_robot();
+    let client = node.build_client(Scope::Write);
+    for properties in
+        [r#"{"$serde_json::private::RawValue":1}"#, r#"{"a":{ "\u0024serde_json::private::RawValue":"1"}}"#]
+    {
+        let parameters = PutParameters { properties: Some(properties.into()), ..build_parameters("hole", 0) };
+        let result = client.put_observation(&parameters, "text/plain", "payload").await;
+        assert_eq!(result.err().and_then(|error| error.get_status()), Some(400), "{properties}");
+    }
+    let archived: cairn_client::Properties = r#"{"$serde_json::private::RawValue":1}"#.parse().unwrap();
+    assert_eq!(archived.to_string(), r#"{"serde_json::private::RawValue":1}"#);
+    let parameters = PutParameters { properties: Some(" {\"price\": \"$1\"}\n".into()), ..build_parameters("hole", 0) };
+    client.put_observation(&parameters, "text/plain", "payload").await.unwrap();
+    let answer = client.query_area(&QueryRequest::for_area("valley")).await.unwrap();
+    assert_eq!(answer.features[0].properties.header.properties["price"], "$1");
+}
+
 /// Earlier releases have accepted such properties.
 #[tokio::test]
 async fn the_client_reads_the_deepest_properties_that_a_header_can_have() {
