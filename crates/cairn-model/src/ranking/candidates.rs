@@ -23,7 +23,8 @@ use crate::value::{GainRule, KindId};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Membership {
     /// Every answer lists it unless a limit excludes it: it is of a distinct kind, corrects another observation, is
-    /// dated in the future, or is the most valuable item in a slot or on some of the queried ground.
+    /// dated in the future, has a correction that the answer lacks, or is the most valuable item in a slot or on some of
+    /// the queried ground.
     Required,
     /// More valuable items cover all its slots and all its ground.
     Redundant,
@@ -39,6 +40,8 @@ pub struct Candidate {
     pub captured_at: Timestamp,
     /// Its age is unknown, so it makes no other item redundant or superseded.
     pub is_in_future: bool,
+    /// It is of a kind that is not distinct, and has a correction, listed or not. It then hides and covers nothing.
+    is_corrected_scan: bool,
     pub kind: Option<KindId>,
     pub source: NodeId,
     pub size_bytes: u32,
@@ -235,6 +238,7 @@ impl<'a> Candidates<'a> {
             id_prefix: item.id_prefix,
             captured_at: item.captured_at,
             is_in_future,
+            is_corrected_scan: false,
             kind: item.kind,
             source: item.alias.stream.source(),
             size_bytes: item.size_bytes,
@@ -312,6 +316,14 @@ impl<'a> Candidates<'a> {
                 entry.membership = Membership::Superseded;
             }
         }
+        let corrected_ids: FxHashSet<_> = corrections.iter().map(|correction| correction.predecessor).collect();
+        for entry in self.entries.iter_mut().filter(|entry| corrected_ids.contains(&entry.id_prefix)) {
+            entry.is_corrected_scan = entry.kind.is_some() && !self.fleet.model.is_distinct(entry.kind);
+            if entry.is_corrected_scan && entry.membership != Membership::Superseded {
+                entry.membership = Membership::Required;
+                entry.scale_value(0.0);
+            }
+        }
     }
 
     /// It depends only on the calls of [`Self::add_item`].
@@ -320,12 +332,12 @@ impl<'a> Candidates<'a> {
     }
 
     /// Sets each candidate's `membership` and final value. `maxima` and `repeats` precede the corrections, so each is found
-    /// again if one of its candidates is superseded.
+    /// again if one of its candidates is corrected.
     pub(super) fn assign_memberships(&mut self, corrections: &[Correction], mut maxima: Maxima, mut repeats: Repeats) {
         self.apply_corrections(corrections);
         let superseded = self.entries.iter().filter(|entry| entry.membership == Membership::Superseded);
         let mut superseded = superseded.take(if corrections.is_empty() { 0 } else { usize::MAX });
-        if superseded.clone().any(|entry| !self.fleet.model.is_distinct(entry.kind)) {
+        if !corrections.is_empty() && self.entries.iter().any(|entry| entry.is_corrected_scan) {
             maxima = self.find_maxima();
         }
         if superseded.any(|entry| entry.gain_rule == GainRule::DISTINCT) {
@@ -349,7 +361,7 @@ impl<'a> Candidates<'a> {
         let can_be_maximum = |entry: &Candidate| {
             entry.kind.is_some()
                 && !entry.is_in_future
-                && entry.membership != Membership::Superseded
+                && !entry.is_corrected_scan
                 && !self.fleet.model.is_distinct(entry.kind)
         };
         let entries = self.entries.iter().enumerate().filter(|(_, entry)| can_be_maximum(entry));
@@ -397,6 +409,9 @@ impl<'a> Candidates<'a> {
             let Some(kind) = entry.kind else { continue };
             let coverage = &mut by_kind[usize::from(kind.0)];
             coverage.item_count += 1;
+            if entry.is_corrected_scan {
+                continue;
+            }
             figures_by_kind[usize::from(kind.0)].push(entry.figure_index);
             if entry.covers_region {
                 coverage.covered_cell_count += cover_slots(&mut covered_bits, self.get_words(entry));

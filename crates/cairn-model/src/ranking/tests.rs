@@ -280,6 +280,17 @@ fn a_corrected_item_leaves_only_if_its_successor_is_listed() {
 }
 
 #[test]
+fn a_corrected_scan_hides_and_covers_nothing_while_its_correction_is_not_listed() {
+    let items = [make_item(0, 0..3, 0), make_item(1, 0..2, 2)];
+    let ranking = rank_with_corrections(&items, &[], &[(0, 9)], Query::default());
+    assert_eq!(list_indexes(&ranking.items), [1, 0]);
+    let KindCoverage { item_count, covered_cell_count, newest_at, .. } = ranking.coverage[0];
+    assert_eq!((item_count, covered_cell_count, newest_at), (2, 2, Some(items[1].captured_at)));
+    let first = rank_with_corrections(&items, &[], &[(0, 9)], Query { limit: Some(1), ..Query::default() });
+    assert_eq!(list_indexes(&first.items), [1]);
+}
+
+#[test]
 fn a_correction_of_a_scan_is_listed_even_if_it_is_redundant() {
     let items = [make_item(0, 0..2, 0), Item { is_correction: true, ..make_item(1, 0..1, 2) }, make_item(2, 0..1, 1)];
     assert_eq!(list_indexes(&rank_with_corrections(&items, &[], &[(0, 1)], Query::default()).items), [2, 1]);
