@@ -91,9 +91,17 @@ fn build_payload_request(services: &Services, intents: &Intents) -> RequestedPay
     if !get_strategy(services.context.config.policy).ranks_by_marginal_gain() {
         return RequestedPayloads::default();
     }
-    let mut request = RequestedPayloads::from_intents(intents.iter_current(services.context.now));
-    for area in list_occupied_areas(services, intents) {
-        request.add_region(&area.region, services.context.fleet().model.get_distinct_kinds());
+    let (fleet, now) = (services.context.fleet(), services.context.now);
+    let mut request = RequestedPayloads::from_intents(intents.iter_current(now));
+    let occupied_areas = list_occupied_areas(services, intents);
+    occupied_areas.iter().for_each(|area| request.add_region(&area.region, fleet.model.get_distinct_kinds()));
+    // An observation at the edge of a named area may cover none of its cells. These come last in the limit on tiles.
+    let declared = intents.iter_current(now).map(|intent| (fleet.find_area(&intent.region), intent.kinds));
+    let occupied = occupied_areas.iter().map(|area| (area.index, fleet.model.get_distinct_kinds()));
+    for (index, kinds) in declared.chain(occupied) {
+        if let Some(area) = index.and_then(|index| fleet.areas.get(index as usize)) {
+            request.add_region(area.get_search_region(), kinds);
+        }
     }
     request
 }

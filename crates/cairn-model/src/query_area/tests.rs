@@ -282,3 +282,14 @@ fn an_intent_for_a_named_area_without_a_cell_centre_has_the_cells_around_it() {
     assert!(named.get_region().tiles.is_empty() && !area.region().tiles.is_empty());
     assert_eq!(area.get_intent_region(true), named.get_search_region());
 }
+
+#[test]
+fn an_intent_for_a_named_area_has_its_exact_cells_unless_it_is_narrow() {
+    for (east, is_narrow) in [(-149.99977, true), (-149.95, false)] {
+        let polygon = geo::Rect::new((-150.0003, 68.005), (east, 68.025)).to_polygon();
+        let named = Area::new("road".into(), polygon.into(), Resolution::Ten);
+        let expected = if is_narrow { named.get_search_region() } else { named.get_region() };
+        assert!(!named.get_region().tiles.is_empty());
+        assert_eq!(QueryArea::from_area(&named, Resolution::Ten).get_intent_region(true), expected);
+    }
+}
