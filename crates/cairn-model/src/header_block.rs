@@ -93,7 +93,7 @@ pub struct HeaderBlock {
     pub summary_bits: u64,
     /// The members of each kind, by [`KindId`].
     pub kind_bits: SmallVec<[u64; 3]>,
-    /// The members in each zone.
+    /// The members in each zone. Only a correction can be in several.
     pub zone_bits: SmallVec<[(Zone, u64); 1]>,
     /// The range of the members' capture times.
     pub earliest_at: Timestamp,
@@ -127,14 +127,27 @@ impl HeaderBlock {
         }
         self.summary_bits = if entry.is_summary { self.summary_bits | bit } else { self.summary_bits & !bit };
         self.set_kind(bit, entry.kind);
-        match self.zone_bits.iter_mut().find(|(zone, _)| *zone == entry.zone) {
-            Some((_, bits)) => *bits |= bit,
-            None => self.zone_bits.push((entry.zone, bit)),
-        }
+        self.add_to_zone(bit, entry.zone);
         self.earliest_at = self.earliest_at.min(entry.captured_at);
         self.latest_at = self.latest_at.max(entry.captured_at);
         self.encoded_bytes += u32::from(entry.encoded_bytes);
         true
+    }
+
+    /// Lists the members in `bits` in `zone` too. Returns whether any was not yet listed there.
+    pub fn add_to_zone(&mut self, bits: u64, zone: Zone) -> bool {
+        match self.zone_bits.iter_mut().find(|(other, _)| *other == zone) {
+            Some((_, zone_bits)) => std::mem::replace(zone_bits, *zone_bits | bits) & bits != bits,
+            None => {
+                self.zone_bits.push((zone, bits));
+                true
+            }
+        }
+    }
+
+    /// Returns the members that are in several zones.
+    pub fn select_shared_bits(&self) -> u64 {
+        self.zone_bits.iter().fold((0, 0), |(all, shared), (_, bits)| (all | bits, shared | all & bits)).1
     }
 
     /// Lists the members in `bits` under `kind`, and under no other.

@@ -1,6 +1,6 @@
 //! Zones: the units of ground by which nodes request headers and state what they have received.
 //!
-//! Each header belongs to exactly one zone, which depends on its position and its extent (the distance from the position
+//! Each header has one zone of its own, which depends on its position and its extent (the distance from the position
 //! to the farthest point of the footprint). At cell resolution 10:
 //!
 //! | Extent | Zone |
@@ -11,6 +11,8 @@
 //!
 //! The extent is at most a quarter of the zone's edge. A footprint that touches a tile therefore belongs to the zone of
 //! that tile or to a neighbour of it. [`list_zones_of_tiles`] returns those, less the fine ones that are too far away.
+//!
+//! A table also lists a correction in the zone of each predecessor that its own zone does not [contain](Zone::contains).
 
 use std::cell::LazyCell;
 
@@ -69,6 +71,12 @@ impl Zone {
             members.all(is_near).then(|| Self(first.into()))
         };
         [fine, coarse].into_iter().find_map(find_zone).unwrap_or(Self::GLOBAL)
+    }
+
+    /// Returns whether `other` is this zone or a part of it.
+    pub fn contains(self, other: Self) -> bool {
+        let find_parent = || CellIndex::try_from(other.0).ok()?.parent(CellIndex::try_from(self.0).ok()?.resolution());
+        self == Self::GLOBAL || find_parent().is_some_and(|parent| u64::from(parent) == self.0)
     }
 
     /// Returns the fine zone that contains `tile`, or `None` for an invalid tile.

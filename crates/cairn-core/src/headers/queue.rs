@@ -262,6 +262,8 @@ impl HeaderQueue {
             }
             // A robot records skipped aliases only in the zones of which it has other members.
             if is_zone_requested && scope.zones().is_some() && *encoding == BatchEncoding::Compact {
+                // The robot could declare another zone of such a member, and would not ask for it again.
+                old_bits &= !block.select_shared_bits();
                 self.skipped_until.record_omission(block.collect_kinds(old_bits), latest_at);
                 skipped_bits |= old_bits;
             }
@@ -316,7 +318,7 @@ pub struct Arrival {
 impl Arrival {
     pub fn new(word: AliasWord, block: &HeaderBlock) -> Self {
         let zone = block.zone_bits.iter().find(|(_, bits)| word.bits & !bits == 0).map(|(zone, _)| *zone);
-        Self { word, zone }
+        Self { word, zone: zone.filter(|_| word.bits & block.select_shared_bits() == 0) }
     }
 
     pub fn get_source(&self) -> NodeId {

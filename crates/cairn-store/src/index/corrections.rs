@@ -153,7 +153,7 @@ fn take_unneeded_successor(connection: &Connection, arrival: i64) -> Result<Opti
     Ok(Some(Successor { id: ObservationId(id), alias, captured_at, predecessor_prefixes }))
 }
 
-fn decode_prefixes(encoded: &[u8]) -> impl Iterator<Item = u64> {
+pub fn decode_prefixes(encoded: &[u8]) -> impl Iterator<Item = u64> {
     encoded.as_chunks().0.iter().map(|prefix| u64::from_be_bytes(*prefix))
 }
 

@@ -15,7 +15,7 @@ use prost::Message as _;
 use rusqlite::{Connection, OptionalExtension, params};
 
 use super::corrections::delete_unneeded_successors;
-use super::header_blocks::{BlockInsertion, delete_block, insert_block, list_blocks};
+use super::header_blocks::{BlockInsertion, add_predecessor_zones, delete_block, insert_block, list_blocks};
 use super::tiles::{Holding, SpatialRows, delete_spatial_rows};
 use super::write::IndexChange;
 use crate::error::{Result, StoreError};
@@ -65,8 +65,14 @@ pub fn apply_header_change(
 ) -> Result<Vec<(BlockKey, HeaderBlock)>> {
     match change {
         HeaderChange::Insert { headers, blocks, fleet } => {
+            let last_arrival = index.state.generation;
             headers.iter().try_for_each(|rows| insert_header(index, rows))?;
-            blocks.iter().map(|(key, added)| Ok((*key, insert_block(index.connection, *key, added, fleet)?))).collect()
+            let mut written = BTreeMap::new();
+            for (key, added) in blocks {
+                written.insert(*key, insert_block(index.connection, *key, added, fleet)?);
+            }
+            written.extend(add_predecessor_zones(index.connection, last_arrival)?);
+            Ok(written.into_iter().collect())
         }
         HeaderChange::Update { deletions, marks, state } => {
             for key in deletions {

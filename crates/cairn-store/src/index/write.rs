@@ -16,7 +16,7 @@ use rusqlite::{Connection, OptionalExtension, Params, TransactionBehavior, param
 use super::LOG_FILE;
 use super::damage::delete_loss;
 use super::file::IndexFile;
-use super::header_blocks::index_known_kinds;
+use super::header_blocks::{add_predecessor_zones, index_known_kinds};
 use super::migrations::migrate_schema;
 use super::row::PayloadRow;
 use super::tiles::{Holding, SpatialRows, delete_spatial_rows};
@@ -97,6 +97,10 @@ impl Index {
         reuse_log()?;
         migrate_schema(&connection, config, records, || Ok(()))?;
         index_known_kinds(&connection, &config.fleet)?;
+        // Release 0.3.0 has not listed them. A disk that takes no write must not prevent the start.
+        if let Err(error) = add_predecessor_zones(&connection, 0) {
+            tracing::warn!(%error, "cannot list distant corrections in the zones of their predecessors");
+        }
         reuse_log()?;
         connection.busy_timeout(BUSY_TIMEOUT)?;
         connection.set_prepared_statement_cache_capacity(48);

@@ -1,4 +1,4 @@
-//! Answers that are known to be wrong. Each test is expected to fail on its last assertion.
+//! What a robot's answer has of other robots' observations. A test with `should_panic` shows an open bug.
 
 use cairn_client::{PutParameters, QueryRequest};
 
@@ -13,7 +13,6 @@ async fn wait_until_complete(fleet: &Fleet, robot: Node<'_>) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the corrected observation has no mark")]
 async fn a_correction_far_from_its_predecessor_marks_it_on_other_robots() {
     let fleet = Fleet::start(build_scenario(2, 1, 2)).await;
     let [scout, rover] = fleet.get_nodes();
@@ -27,6 +26,21 @@ async fn a_correction_far_from_its_predecessor_marks_it_on_other_robots() {
     let answer = rover.get_client().query_area(&QueryRequest::for_area(AREA)).await.unwrap();
     assert_eq!(answer.features.len() + answer.pending.len(), 1);
     assert!(answer.iter_current().next().is_none(), "the corrected observation has no mark");
+}
+
+#[tokio::test]
+async fn an_intent_for_a_named_area_brings_the_hazards_at_its_edge() {
+    let fleet = Fleet::start(build_scenario(2, 1, 2)).await;
+    let [scout, rover] = fleet.get_nodes();
+    rover.declare_intent().await;
+    // Each is 1 m inside the western boundary, so about half of their cells have their centres outside.
+    for capture in (0..12).map(|seed| Capture::new(seed, 1000, 0.5)) {
+        let parameters = PutParameters { lon: -150.199_976, ..capture.parameters };
+        scout.put_capture(Capture { parameters, ..capture }).await.unwrap();
+    }
+    let query = QueryRequest::for_area(AREA);
+    let has_all = async || rover.get_client().query_area(&query).await.unwrap().features.len() == 12;
+    wait_until("the robot has every payload", has_all).await;
 }
 
 #[tokio::test]
