@@ -147,6 +147,9 @@ pub fn repeat_requests(link: &mut Link, mut keys: Vec<RecordKey>, audit: ClaimAu
 pub fn send_requested_records(records: &RecordTable, link: &mut Link, requested: &RecordList) {
     let keys = requested.entries.iter().take(ANNOUNCEMENT_ENTRY_COUNT).map(RecordVersion::key);
     let ranked_keys: BTreeSet<_> = keys.map(|key| (spec::get_travel_rank(key), key)).collect();
+    for (_, key) in ranked_keys.iter().filter(|(_, key)| records.get_version(*key).is_none()) {
+        link.exchange_mut().forget_announced(*key);
+    }
     send_records(link, ranked_keys.into_iter().flat_map(|(_, key)| records.iter_versions(key)));
 }
 

@@ -242,6 +242,11 @@ pub trait RoleHandler: Send {
         false
     }
 
+    /// Returns whether this robot must hand `alias` to two peers, because it may have the last copy.
+    fn is_last_copy(&self, _alias: Alias) -> bool {
+        false
+    }
+
     /// Returns the value that `item` adds, weighted by the demand that this node knows of.
     fn compute_expected_gain(&self, services: &Services, item: &Item) -> f32 {
         services.collect_fleet_demand().compute_item_gain(&services.context, services.inventory.index(), item)

@@ -298,6 +298,9 @@ pub struct StoredLease {
     pub aliases: EncodedAliasSet,
     #[prost(fixed32, tag = "5")]
     pub custody_id: u32,
+    /// When `expires_at` was last set. It is 0 from a release up to 0.3.0.
+    #[prost(int64, tag = "6")]
+    pub renewed_at: Timestamp,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

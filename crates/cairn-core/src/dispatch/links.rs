@@ -374,14 +374,17 @@ pub fn poll_transfers(
 ) {
     let Services { context, inventory, links, .. } = services;
     let Some((link, other_links)) = links.split_mut(peer) else { return };
-    // The simultaneous links of a robot draw on one backlog.
+    // The simultaneous links of a robot draw on one backlog, in which a last copy needs two carriers.
+    let handler = &*role;
     let opened_at = link.opened_at();
     let is_uploaded_elsewhere = move |transfer: &Transfer| {
         // A repeated upload is due when the link opens. A station that has it may be unable to read and forward it.
         let is_repeated = transfer.priority.deadline <= Deadline::At(opened_at);
         let can_forward = |role| role == Role::Satellite || (role == Role::Station && !is_repeated);
         let has_copy = |other: &Link| can_forward(other.peer_role()) && other.holdings().contains(transfer.item.alias);
-        transfer.priority.class == TransferClass::Archive && other_links.clone().any(has_copy)
+        transfer.priority.class == TransferClass::Archive
+            && other_links.clone().any(has_copy)
+            && !handler.is_last_copy(transfer.item.alias)
     };
     let is_robot = context.role == Role::Robot;
     let is_needed = move |transfer: &Transfer| {

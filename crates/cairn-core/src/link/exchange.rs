@@ -108,6 +108,11 @@ impl RecordExchange {
         self.known_incarnations.extend((key.kind == RecordKind::INCARNATIONS).then_some((key, version)));
     }
 
+    /// Lets the record of `key` be announced again, because this node no longer had it when the peer requested it.
+    pub fn forget_announced(&mut self, key: RecordKey) {
+        self.known_versions.remove(&key);
+    }
+
     pub fn await_record(&mut self, key: RecordKey) {
         self.awaited.insert(key);
     }

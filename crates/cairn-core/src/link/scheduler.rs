@@ -305,6 +305,7 @@ impl LinkScheduler {
         transfers: &mut Vec<Transfer>,
     ) {
         let remaining_bytes = self.budget.get_remaining_bytes(now).saturating_sub(unsent_bytes);
+        let had_grants = self.queue.has_grants();
         let mut link_bytes = 0;
         let mut payload_bytes = 0;
         while payload_bytes < credit_bytes
@@ -319,6 +320,10 @@ impl LinkScheduler {
             self.expire_plan(now);
         }
         self.has_sent_payload |= link_bytes > 0;
+        if !self.has_sent_payload && had_grants && !self.queue.has_grants() {
+            // Dropping the rest one window of grants at a time would take a round trip each (promise 4).
+            self.withdraw(now, |transfer| !is_needed(transfer));
+        }
         self.budget.record_poll(now, unsent_bytes, link_bytes, self.queue.has_grants());
         self.free_bytes = self.free_bytes.saturating_sub(link_bytes);
         self.is_driver_waiting |= link_bytes == 0;

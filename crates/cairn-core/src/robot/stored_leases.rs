@@ -17,6 +17,8 @@ pub struct StoredProgress {
     pub probe: EncodedAliasSet,
     #[prost(message, repeated, tag = "5")]
     pub undelivered: Vec<StoredHolding>,
+    #[prost(message, repeated, tag = "6")]
+    pub voided: Vec<StoredHolding>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

@@ -3,6 +3,7 @@
 mod failed_writes;
 mod old_backups;
 mod restored_stations;
+mod retired_receipts;
 mod station_losses;
 
 use std::sync::Arc;

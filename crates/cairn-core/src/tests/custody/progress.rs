@@ -137,3 +137,47 @@ fn satellite_keeps_in_custody_the_prefix_that_it_acknowledges_on_a_new_link() {
     assert!(satellite.sent.iter().any(|message| matches!(message, Message::Acknowledge(_))));
     assert_eq!(satellite.list_custody(), [0]);
 }
+
+#[test]
+fn satellite_that_restarts_in_every_cycle_does_not_keep_an_upload_from_another() {
+    let mut robot = create_origin();
+    let cycle = (0..8).find(|&cycle| {
+        robot.open_link(SATELLITE);
+        robot
+            .pass_message(SATELLITE, Message::Hello(Hello { lease_s: 600, custody_id: cycle + 1, ..Hello::default() }));
+        robot.pass_message(SATELLITE, Message::Acknowledge(create_offer(0)));
+        robot.pass_event(Event::LinkClosed { peer: SATELLITE });
+        robot.restart_node();
+        let is_uploaded = run_pass(&mut robot, SECOND_SATELLITE, &[]).contains(&0);
+        robot.advance_clock(CYCLE_MS / 2);
+        is_uploaded
+    });
+    assert_eq!(cycle, Some(2));
+}
+
+/// [`SATELLITE`] renews its lease of observation 0 for ten cycles and dies, and the origin's clock steps back by
+/// `step_ms`. Returns the cycles until the observation goes to [`SECOND_SATELLITE`].
+fn count_cycles_until_retransmission(step_ms: i64) -> u32 {
+    let mut robot = create_origin();
+    assert_eq!(run_pass(&mut robot, SATELLITE, &[]), [0]);
+    for _ in 0..10 {
+        robot.advance_clock(CYCLE_MS / 2);
+        let renewal = sign_renewal(robot.now);
+        run_pass(&mut robot, SATELLITE, &[renewal]);
+        robot.advance_clock(CYCLE_MS / 2);
+        assert_eq!(run_pass(&mut robot, SECOND_SATELLITE, &[]), [0; 0]);
+    }
+    robot.advance_clock(-step_ms);
+    let cycle_count = (1..24).find(|_| {
+        robot.advance_clock(CYCLE_MS);
+        run_pass(&mut robot, SECOND_SATELLITE, &[]).contains(&0)
+    });
+    cycle_count.expect("a retransmission within 23 cycles")
+}
+
+#[test]
+fn step_back_of_the_clock_does_not_extend_the_lease_of_a_dead_satellite() {
+    let [expected, actual] = [0, 10 * CYCLE_MS].map(count_cycles_until_retransmission);
+    assert!(expected <= 4, "{expected} cycles without a step");
+    assert!(actual <= expected + 1, "the step has delayed the retransmission from {expected} to {actual} cycles");
+}

@@ -137,7 +137,7 @@ fn upload_that_release_0_3_0_had_postponed_precedes_first_uploads() {
     (0..2).for_each(|sequence| robot.store_in_custody(sequence));
     let aliases = AliasSet::from_iter([create_alias(1)]).to_encoded();
     let (granted_at, expires_at) = (START, START + CYCLE_MS / 2);
-    let lease = StoredLease { holder: ROBOT.0.into(), granted_at, expires_at, aliases, custody_id: 0 };
+    let lease = StoredLease { holder: ROBOT.0.into(), granted_at, expires_at, aliases, ..StoredLease::default() };
     robot.entries.insert(EntryKey::Lease(7).to_bytes(), lease.encode_to_vec().into());
     restart_and_link(&mut robot, SATELLITE);
     assert_eq!(robot.list_offered(), [(1, Archive), (0, Archive)]);
@@ -227,4 +227,54 @@ fn full_satellite_drops_no_custody_on_the_receipt_of_a_station_that_has_been_sil
         satellite.open_link(ROBOT);
         assert_eq!(offer_item(&mut satellite, ROBOT, 20, Archive), expected);
     }
+}
+
+#[test]
+fn downloads_after_the_news_leave_half_of_the_store_to_captures_until_a_further_loss() {
+    let mut robot = create_node(SECOND_ROBOT, SATELLITE);
+    report_wipes(&mut robot, SATELLITE, &[STATION, SECOND_STATION]);
+    cache_items(&mut robot, SATELLITE, 0..20);
+    assert_eq!(robot.list_custody().len(), 11);
+    restart_and_link(&mut robot, SATELLITE);
+    assert_eq!(robot.list_custody().len(), 11);
+    report_wipes(&mut robot, SATELLITE, &[THIRD_STATION]);
+    assert_eq!(robot.list_custody().len(), 20);
+}
+
+#[test]
+#[should_panic(expected = "no demand lists the stream of the download")]
+fn robot_asks_for_the_receipts_of_a_download_at_risk_in_the_same_pass() {
+    let mut robot = create_node(SECOND_ROBOT, SATELLITE);
+    report_wipes(&mut robot, SATELLITE, &[STATION, SECOND_STATION]);
+    cache_items(&mut robot, SATELLITE, 0..1);
+    robot.advance_clock(10_000);
+    let records = robot.sent.iter().filter_map(|message| match message {
+        Message::Record(bytes) => Record::parse(bytes.clone()).ok(),
+        _ => None,
+    });
+    let record = records.into_iter().rfind(|record| record.key.kind == RecordKind::DEMAND).unwrap();
+    let demand = Demand::decode(record.body()).unwrap();
+    assert_eq!(demand.open_streams, [create_alias(0).stream.0], "no demand lists the stream of the download");
+}
+
+#[test]
+fn station_gets_a_last_copy_that_a_linked_satellite_has() {
+    let mut robot = create_node(ROBOT, SATELLITE);
+    robot.store_in_custody(0);
+    save_items(&mut robot, SATELLITE, &[0]);
+    report_wipes(&mut robot, SATELLITE, &[STATION, SECOND_STATION]);
+    robot.reopen_link(SATELLITE, 1000);
+    robot.pass_reply(SATELLITE, OfferStatus::Held);
+    robot.open_link(THIRD_STATION);
+    robot.pass_reply(THIRD_STATION, OfferStatus::Granted);
+    let mut transfers = Vec::new();
+    robot.node.poll_transfers(robot.now, THIRD_STATION, u64::MAX, 0, &mut transfers);
+    assert_eq!(transfers.len(), 1);
+}
+
+#[test]
+fn exceeded_capacity_evicts_no_copy_at_risk() {
+    let mut robot = create_robot_with_lost_cache();
+    robot.pass_event(Event::CapacityChanged { capacity_bytes: 18 * get_allocated_bytes(SIZE_BYTES) });
+    assert_eq!(robot.node.get_status().counters.evicted_count, 0);
 }

@@ -192,3 +192,18 @@ fn slow_link_does_not_offer_what_its_peer_has_reported() {
     link.scheduler_mut().archived_mut().unwrap().insert(create_alias(1));
     assert!(flush_messages(&mut link, START) == [Message::Offer(create_offer(0))]);
 }
+
+#[test]
+fn link_without_a_first_payload_withdraws_every_unneeded_transfer_once_it_has_dropped_its_grants() {
+    let mut link = Link::new(&create_context(ROBOT), SATELLITE, Role::Satellite);
+    let uploads = (100..400).map(|sequence| create_candidate(sequence, TransferClass::Archive));
+    link.scheduler_mut().submit(uploads.chain([create_candidate(0, TransferClass::Spare)]), START, None);
+    for message in flush_messages(&mut link, START) {
+        let Message::Offer(offer) = message else { continue };
+        let statuses = vec![OfferStatus::Granted.into(); offer.entries.len()];
+        link.scheduler_mut().apply_reply(&Reply { statuses, ..Reply::default() }).unwrap();
+    }
+    let is_needed = |transfer: &Transfer| transfer.priority.class == TransferClass::Spare;
+    link.scheduler_mut().poll_transfers(START, u64::MAX, 0, is_needed, &mut Vec::new());
+    assert_eq!(Vec::from_iter(link.queue().collect_aliases().iter()), [create_alias(0)]);
+}
