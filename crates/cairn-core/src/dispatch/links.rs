@@ -194,9 +194,8 @@ fn apply_message(
                 role.handle_record_change(services, change);
             }
             if is_peer_demand {
-                if services.links[peer].scheduler().has_plan() {
-                    // The robot may have evicted or lost what it had, or need what it has declined.
-                    services.links[peer].scheduler_mut().retain_recent_holdings();
+                if let Some(demand) = services.deliveries.get_demand(peer) {
+                    services.links[peer].scheduler_mut().record_demand(demand, services.context.now);
                 }
                 plan_link(services, role, peer);
                 role.handle_link_event(services, peer, LinkEvent::DemandReceived);
@@ -394,8 +393,8 @@ pub fn poll_transfers(
     link.scheduler_mut().poll_transfers(context.now, credit_bytes, unsent_bytes, is_needed, transfers);
     for transfer in &transfers[first_index..] {
         services.links[peer].await_acknowledgement(transfer.item.alias);
-        if services.links[peer].peer_role() == Role::Robot {
-            services.links[peer].scheduler_mut().record_robot_transfer(transfer.item.alias);
+        if services.links[peer].peer_role() == Role::Robot || services.links[peer].is_backbone() {
+            services.links[peer].scheduler_mut().record_polled_transfer(transfer);
         }
         services.counters.payload_bytes_sent += transfer.range.len() as u64;
         role.handle_link_event(services, peer, LinkEvent::TransferPolled(transfer));

@@ -11,6 +11,7 @@ pub mod exchange;
 pub mod plan_timer;
 pub mod queue;
 pub mod receiver;
+mod resends;
 pub mod scheduler;
 pub mod table;
 

@@ -4,19 +4,19 @@
 //! batch of events, so the batch causes one offer, not one for each event. The driver divides the link's bytes between
 //! messages and payloads by [`crate::lanes`].
 
-use std::collections::VecDeque;
-
 use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::message::{Message, Offer, OfferStatus, ProtocolError, Reply};
+use cairn_model::record_body::Demand;
 use cairn_model::transfer::{Priority, TransferClass};
 
 use super::budget::LinkBudget;
 use super::candidate::TransferCandidate;
 use super::plan_timer::PlanTimer;
 use super::queue::SendQueue;
+use super::resends::Resends;
 use crate::contacts::get_link_bytes;
 use crate::context::Context;
 use crate::driver::{Action, MIN_AIR_TIME_SHARE, Transfer};
@@ -45,8 +45,6 @@ const HEADER_MESSAGE_MS: f64 = 250.0;
 const MAX_HEADER_MESSAGE_BYTES: usize = 256 << 10;
 /// A round of receipts takes one message per robot, and most flushes only a few.
 const RETAINED_MESSAGE_CAPACITY: usize = 32;
-/// A transfer has been stored this long after it should have left, so a demand that arrives later reflects it.
-const ARRIVAL_MARGIN_MS: i64 = 10_000;
 /// A plan with this share of the link's volume has probably left out further candidates.
 const FULL_PLAN_SHARE: f64 = 0.9;
 
@@ -56,8 +54,8 @@ pub struct LinkScheduler {
     queue: SendQueue,
     /// What the peer has stated that it holds, has sent, or has been sent. Empty between stations.
     holdings: AliasSet,
-    /// The latest transfers to a robot, oldest first, each with the time by which it will have been stored.
-    recent_transfers: VecDeque<(Timestamp, Alias)>,
+    /// Used towards a robot, and between stations.
+    resends: Resends,
     /// What the deliveries of the present plan lack of [`FULL_PLAN_SHARE`].
     unplanned_bytes: u64,
     /// `Some` on a slow terrestrial link: what the other station has reported of its archive. None of it is offered.
@@ -89,7 +87,7 @@ impl LinkScheduler {
             budget: LinkBudget::new(&context.config, peer, context.now),
             queue: SendQueue::default(),
             holdings: AliasSet::new(),
-            recent_transfers: VecDeque::new(),
+            resends: Resends::default(),
             unplanned_bytes: u64::MAX,
             archived: None,
             free_bytes: 0,
@@ -139,6 +137,11 @@ impl LinkScheduler {
     /// Returns whether transfers wait, and the peer's latest replies have refused them for lack of space.
     pub fn is_peer_full(&self) -> bool {
         self.refused_offer_count > 0 && !self.queue.is_empty()
+    }
+
+    /// Returns whether the peer has lately granted a payload that it had been sent before.
+    pub fn has_recent_resend(&self) -> bool {
+        self.resends.has_recent_resend()
     }
 
     pub fn has_sent_payload(&self) -> bool {
@@ -242,14 +245,18 @@ impl LinkScheduler {
         self.has_sent_payload = false;
     }
 
-    /// Notes that the driver has just polled `alias` for a robot.
-    pub fn record_robot_transfer(&mut self, alias: Alias) {
-        self.recent_transfers.push_back((self.budget.drained_at().saturating_add(ARRIVAL_MARGIN_MS), alias));
+    /// Notes that the driver has just polled `transfer`.
+    pub fn record_polled_transfer(&mut self, transfer: &Transfer) {
+        self.resends.record_transfer(transfer.item.alias, transfer.range.start == 0, self.budget.drained_at());
     }
 
-    /// Forgets the holdings of a robot whose new demand states them, apart from the transfers that it cannot reflect.
-    pub fn retain_recent_holdings(&mut self) {
-        self.holdings = self.holdings.intersection(&self.recent_transfers.iter().map(|(_, alias)| *alias).collect());
+    /// After the first `demand`, the robot may have evicted or lost what it had, or need what it has declined. So each
+    /// further one makes the link forget its holdings, as far as [`Resends`] allows.
+    pub fn record_demand(&mut self, demand: &Demand, now: Timestamp) {
+        let excluded = self.resends.record_demand(demand, now);
+        if self.has_plan() {
+            self.holdings = self.holdings.intersection(&excluded);
+        }
     }
 
     /// Withdraws a payload that this node has lost. A transfer counts as sent before its read fails, so the peer may not
@@ -347,7 +354,7 @@ impl LinkScheduler {
         if has_stepped || self.budget.is_outdated(&context.config, self.peer, context.now) {
             self.reset_budget(context);
         }
-        while self.recent_transfers.pop_front_if(|(stored_at, _)| *stored_at < context.now).is_some() {}
+        self.resends.handle_tick(context.now);
         if self.unplanned_bytes == 0 && self.is_idle() && self.queue.is_empty() {
             self.invalidate_plan(context.now);
         }

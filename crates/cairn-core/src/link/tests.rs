@@ -292,3 +292,36 @@ fn new_item_queues_behind_a_saved_one_that_a_station_missed_in_a_short_outage() 
     let offered = Vec::from_iter(entries.map(|entry| (entry.alias().sequence, entry.get_class())));
     assert_eq!(offered, [(0, TransferClass::Replication), (1, TransferClass::Replication)]);
 }
+
+#[test]
+fn payload_is_sent_twice_at_most_in_a_period_in_which_only_the_times_of_demands_change() {
+    let mut satellite = Harness::new(SATELLITE);
+    let demand = store_demanded_items(&mut satellite, 1);
+    satellite.open_link(SECOND_ROBOT);
+    let mut count_transfers = |demand: &Demand, demand_count: u32| {
+        let count_once = |index| {
+            let mut forecast = Forecast::decode(demand.forecast.clone()).unwrap();
+            forecast.targets.iter_mut().for_each(|target| target.delay_s = index);
+            pass_demand(&mut satellite, &Demand { forecast: forecast.encode_to_vec().into(), ..demand.clone() });
+            receive_transfers(&mut satellite, SECOND_ROBOT, 30).len()
+        };
+        (0..demand_count).map(count_once).sum::<usize>()
+    };
+    // Twenty demands take one period.
+    let periods = [(&demand, 20), (&demand, 5), (&Demand::default(), 1), (&demand, 5)];
+    assert_eq!(periods.map(|(demand, demand_count)| count_transfers(demand, demand_count)), [2, 2, 0, 2]);
+}
+
+#[test]
+fn station_behind_one_whose_writes_fail_is_a_relay_target_until_the_failures_end() {
+    let mut station = create_station_with_second_hop();
+    station.advance_clock(1000);
+    station.store_in_custody(0);
+    assert_eq!(receive_transfers(&mut station, SECOND_STATION, 4), [0]);
+    report_empty_archive(&mut station);
+    assert_eq!(receive_transfers(&mut station, SECOND_STATION, 4), [0]);
+    for expected in [vec![5], vec![]] {
+        (0..5).for_each(|_| station.advance_clock(100_000));
+        assert_eq!(list_relay_targets(&station), expected);
+    }
+}

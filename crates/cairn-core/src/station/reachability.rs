@@ -13,12 +13,12 @@ use crate::services::Services;
 const LIVENESS_CYCLES: i64 = 8;
 
 /// Returns the *remote* stations: those that are more than two open terrestrial links away. Slow links do not count,
-/// and neither do those of a full station, which forwards nothing that it refuses.
+/// and neither do those of a station that is full or whose writes fail, which forwards only what it stores.
 pub fn list_remote_stations(services: &Services, backbone: &Backbone) -> Vec<NodeId> {
     let is_near = |station: &NodeId| {
         services.links.iter().filter(|link| !backbone.is_slow(link.peer())).any(|link| {
-            link.peer() == *station
-                || (link.peer_state().neighbors.contains(station) && !link.scheduler().is_peer_full())
+            let is_forwarding = !link.scheduler().is_peer_full() && !link.scheduler().has_recent_resend();
+            link.peer() == *station || (is_forwarding && link.peer_state().neighbors.contains(station))
         })
     };
     let stations = services.context.fleet().iter_role(Role::Station);

@@ -1,4 +1,4 @@
-//! Open bugs of links. Each test first asserts a control without the trigger, and is expected to fail after that.
+//! Open bugs of links. Each test first asserts a control without the trigger. One that is marked is expected to fail after that.
 
 use std::sync::Arc;
 
@@ -64,7 +64,6 @@ fn requests_relay_past_neighbor(storage_bytes: u64) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "no relay request for the station behind the failed writes")]
 fn station_behind_one_whose_writes_fail_is_a_relay_target() {
     assert!(requests_relay_past_neighbor(SIZE_BYTES.into()));
     assert!(requests_relay_past_neighbor(1 << 30), "no relay request for the station behind the failed writes");
