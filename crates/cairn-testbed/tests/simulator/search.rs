@@ -61,6 +61,19 @@ fn observation_reaches_a_third_station_before_the_first_two_are_wiped() {
     assert!(!has_loss, "observations that had a route to another station are lost");
 }
 
+/// The regression holds at its own run seed, and not at all others. The search stops at the first loss.
+#[test]
+#[should_panic(expected = "a saved observation is lost at some run seed")]
+fn sole_copy_at_a_station_survives_at_any_run_seed() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/regressions/329626-sole-copy-at-a-station");
+    let find_violations = |seed| Trial { seed, scenario: Scenario::load(&directory).unwrap() }.find_violations(None);
+    let mut violations = (1..=48).flat_map(find_violations);
+    assert!(
+        !violations.any(|found| found.rule.starts_with("no copy left")),
+        "a saved observation is lost at some run seed"
+    );
+}
+
 #[test]
 fn trials_include_all_fifteen_faults() {
     let faults = (0..100).flat_map(|seed| generate_trial(seed, Stressor::value_variants()).scenario.faults);
