@@ -242,7 +242,6 @@ fn downloads_after_the_news_leave_half_of_the_store_to_captures_until_a_further_
 }
 
 #[test]
-#[should_panic(expected = "no demand lists the stream of the download")]
 fn robot_asks_for_the_receipts_of_a_download_at_risk_in_the_same_pass() {
     let mut robot = create_node(SECOND_ROBOT, SATELLITE);
     report_wipes(&mut robot, SATELLITE, &[STATION, SECOND_STATION]);
