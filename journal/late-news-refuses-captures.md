@@ -16,7 +16,8 @@ Dating a revocation by its manifest page was rejected: a slow clock on the opera
 
 **Cost.** A capture can evict such a download if nothing else is left. The stored losses have one more field.
 
-**Still open.** Up to half of the store stays in custody until a later pass brings the receipts, so such a robot refuses puts early.
-Repeating the demand in the same pass passes `robot_asks_for_the_receipts_of_a_download_at_risk_in_the_same_pass`, which is expected to fail without it.
-It was withdrawn, because regression 329626 then loses an observation at its own run seed. That regression holds by chance: under the strict checker,
-run seeds 1 to 12 break promise 2 in 8 runs before this commit, in 9 after it, and in 6 with the repeated demand too (66, 58 and 50 observations lost; simulated).
+That left up to half of the store in custody until a later pass brought the receipts, and 14 of 20 puts were accepted. The robot therefore also repeats its demand in the same pass
+if the last one lacks the download's stream: 20 of 20. `robot_asks_for_the_receipts_of_a_download_at_risk_in_the_same_pass` shows it.
+
+The repeated demand was at first withdrawn, because regression 329626 then lost an observation at its own run seed. After unrelated changes it does not. That regression holds by chance:
+under the strict checker, run seeds 1 to 12 broke promise 2 in 8 runs before the first fix, in 9 after it, and in 6 with the repeated demand too (66, 58 and 50 observations lost; simulated).

@@ -437,7 +437,7 @@ impl Driver {
     /// A superseded page can arrive without any transaction, so it is saved here too.
     fn update_superseded_pages(&mut self) {
         self.assembler.save_superseded_pages();
-        self.node.set_superseded_pages(self.assembler.get_pages().list_relayed_pages(self.handle.id));
+        self.node.set_superseded_pages(self.assembler.get_pages().list_relayed_pages());
     }
 
     /// Declares again each intent whose area the manifest has redrawn. No client awaits the results.

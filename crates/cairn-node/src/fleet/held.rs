@@ -10,7 +10,6 @@
 use std::cmp::Reverse;
 
 use anyhow::{Result, bail, ensure};
-use cairn_model::fleet::NodeId;
 use cairn_model::record::{Audience, Record, RecordKey};
 
 use super::manifest::Manifest;
@@ -81,12 +80,12 @@ impl HeldPages {
         &self.superseded
     }
 
-    /// Returns the superseded pages that `node` sends to its peers. There are none if the current pages give its index to
-    /// another node: its own enrolment would win the merge, and displace a node that is in service.
-    pub fn list_relayed_pages(&self, node: NodeId) -> Vec<Record> {
+    /// Returns the superseded pages that this node sends to its peers. There are none if one of them clashes with the
+    /// current pages on an index: it may never have been in force, and would displace a node or kind that is in service.
+    pub fn list_relayed_pages(&self) -> Vec<Record> {
         let is_lower_version = |page: &&Record| self.manifest.get(page.key) != Some(page);
         let pages: Vec<_> = self.superseded.iter().filter(is_lower_version).cloned().collect();
-        let is_contested = |current: Manifest| pages.iter().any(|page| current.has_index_clash(page, node));
+        let is_contested = |current: Manifest| pages.iter().any(|page| current.has_index_clash(page));
         if pages.is_empty() || Manifest::decode(&self.manifest).is_ok_and(is_contested) { Vec::new() } else { pages }
     }
 

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use cairn_model::fleet::{NodeId, Role};
+use cairn_model::fleet::Role;
 use cairn_model::record::{Audience, Record};
 use cairn_node::fleet::certificates::read_key;
 use cairn_node::fleet::pages::{FileVersion, PageSet, Section, encode_record_file};
@@ -137,22 +137,34 @@ fn sign_branches(base: &Path, change_index: usize) -> [Vec<Record>; 2] {
 
 #[test]
 fn relayed_pages_give_a_node_every_change_that_it_has_missed() {
+    check_relayed_changes(0..6);
+}
+
+/// Changes 6 and 7 give one index to two kinds and to two nodes.
+#[test]
+#[should_panic(expected = "the node lacks change 6")]
+fn node_gets_a_missed_change_whose_page_clashes_on_an_index() {
+    check_relayed_changes(6..8);
+}
+
+fn check_relayed_changes(change_indexes: std::ops::Range<usize>) {
     let (base, _operator) = create_fleet();
-    for change_index in 0..8 {
+    for change_index in change_indexes {
         let [current, backup] = sign_branches(base.path(), change_index);
         let station = merge_records([current, backup.clone()].concat());
-        let robot = merge_records([backup, station.list_relayed_pages(NodeId(0))].concat());
+        let robot = merge_records([backup, station.list_relayed_pages()].concat());
         let changes = robot.to_manifest().unwrap().list_changes(&station.to_manifest().unwrap());
-        assert_eq!(changes, Vec::<String>::new(), "change {change_index}");
+        assert_eq!(changes, Vec::<String>::new(), "the node lacks change {change_index}");
     }
 }
 
 #[test]
-fn node_does_not_relay_the_page_that_would_win_it_the_index_of_another() {
-    let (base, operator) = create_fleet();
-    let pages = merge_records(sign_branches(base.path(), 7).concat());
-    assert_eq!(pages.list_relayed_pages(NodeId(0)).len(), 1);
-    assert_eq!(pages.list_relayed_pages(NodeId(operator.get_manifest().members.len() as u16)), []);
+fn page_that_would_displace_a_node_or_kind_is_not_relayed() {
+    let (base, _) = create_fleet();
+    for change_index in [6, 7] {
+        let pages = merge_records(sign_branches(base.path(), change_index).concat());
+        assert_eq!((pages.get_superseded_pages().len(), pages.list_relayed_pages().len()), (1, 0));
+    }
 }
 
 #[test]

@@ -7,7 +7,6 @@
 use std::collections::HashMap;
 
 use anyhow::Result;
-use cairn_model::fleet::NodeId;
 use cairn_model::record::Record;
 use prost::Message;
 
@@ -59,14 +58,18 @@ impl Manifest {
         })
     }
 
-    /// Returns whether `page` lists another node than this manifest under the index `node`.
-    pub fn has_index_clash(&self, page: &Record, node: NodeId) -> bool {
-        let Some(own) = self.members.get(node.index()) else { return false };
-        Section::from_key(page.key) == Some(Section::Members)
-            && usize::from(get_page_index(page.key)) == node.index() / MEMBERS_PER_PAGE
-            && ListPage::decode(page.body()).is_ok_and(|list| {
-                list.entries.get(node.index() % MEMBERS_PER_PAGE).is_some_and(|other| own.is_other_node(other))
-            })
+    /// Returns whether `page` gives an index to another node or kind than this manifest does.
+    pub fn has_index_clash(&self, page: &Record) -> bool {
+        match Section::from_key(page.key) {
+            Some(Section::Members) => ListPage::decode(page.body()).is_ok_and(|list| {
+                let members = self.members.iter().skip(usize::from(get_page_index(page.key)) * MEMBERS_PER_PAGE);
+                members.zip(&list.entries).any(|(own, other)| own.is_other_node(other))
+            }),
+            Some(Section::Settings) => SettingsPage::decode(page.body()).is_ok_and(|settings| {
+                self.settings.kinds.iter().zip(&settings.kinds).any(|(own, other)| own.name != other.name)
+            }),
+            _ => false,
+        }
     }
 
     fn merge_members(&mut self, first_index: usize, entries: Vec<MemberEntry>, precedence: Precedence) -> bool {
