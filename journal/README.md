@@ -1,6 +1,6 @@
 # Journal
 
-One entry per design decision: the problem, the options with their numbers, and what failed. An entry describes the code
+One entry per design decision or [bug](#bugs): the problem, the options with their numbers, and what failed. An entry describes the code
 at its own commits; the [manual](../README.md#manual) describes the present.
 
 ## Structure
@@ -102,3 +102,178 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [Generated scenarios that have something to score](scenario-generator.md)
 - [Modelling links without packets](simulator-links.md)
 - [Scheduling the simulator](simulator-scheduling.md)
+
+## Bugs
+
+Each says who found it, how it showed, its cause, its fix and its test.
+
+- [An old backup hid the number of a readmission](backup-hides-readmission.md)
+- [A revocation from a backup reverted the areas](backup-reverts-areas.md)
+- [A download budget held back a payload that an intent named](budget-blocks-named-payload.md)
+- [A download that a put had cancelled never returned on that link](cancelled-download-never-repeats.md)
+- [A station stayed `catching_up`, and named nobody](catching-up-names-nobody.md)
+- [One condition for a claim of completeness](claim-condition.md)
+- [Claims that travelled ahead of their manifest](claims-ahead-of-manifest.md)
+- [A corrected clock confirmed an intent that no station had heard of](clock-correction-confirms-intent.md)
+- [A step back of the clock extended a dead satellite's lease](clock-step-extends-renewed-lease.md)
+- [A carrier that could not deliver kept an upload for ever](confirmation-is-not-progress.md)
+- [A corrected clock made a linked node look silent](corrected-clock-makes-node-look-silent.md)
+- [A corrected scan hid a valid one, and counted as coverage](corrected-scan-hides-valid-scan.md)
+- [Coverage counted no hazard while the answer listed one](coverage-omits-listed-hazard.md)
+- [An area with hazards was grey, as if never observed](coverage-omits-pending-hazards.md)
+- [A stray quote or a digit group changed a plan without a word](csv-misread-silently.md)
+- [The dashboard drew a grown hazard like a withdrawn one](dashboard-correction-looks-withdrawn.md)
+- [A slow download from the dashboard failed after a minute](dashboard-download-timeout.md)
+- [The dashboard showed a frozen answer as current](dashboard-frozen-after-pause.md)
+- [Markers and names covered small hazards](dashboard-hides-small-hazards.md)
+- [The dashboard omitted hazards without a word](dashboard-ignores-truncation.md)
+- [Parts of the dashboard outlived their answer](dashboard-keeps-old-shapes.md)
+- [Discs were too narrow far from the survey's mean latitude](dashboard-narrow-discs.md)
+- ["Next pass" on a satellite or robot ignored other contacts](dashboard-next-pass.md)
+- [The dashboard misstated missing bytes and a coming plan](dashboard-overstates.md)
+- [A narrow pending line looked as if it were on board](dashboard-pending-line.md)
+- [The dashboard rounded large integers in properties](dashboard-rounds-properties.md)
+- [Ground outside a searched view looked clear](dashboard-unsearched-ground-looks-clear.md)
+- [A station awaited a payload, and did not name its holder](dead-holder-is-not-named.md)
+- [A dialer closed a slow link whose confirmation was on its way](dialer-drops-slow-handshake.md)
+- [A distant correction left no mark (open for scans)](distant-correction-leaves-no-mark.md)
+- [Intact packed copies that were never used again](dropped-packs.md)
+- [An intent for a named area left out the hazards at its edge](edge-of-named-area-is-not-served.md)
+- [Equal values hid the newest scan](equal-values-hide-newest-scan.md)
+- [An eviction cut a download short](eviction-cuts-download-short.md)
+- [The examples said "enter", and then listed only some hazards](example-omits-hazards.md)
+- [A robot above its capacity evicted a copy at risk](excess-evicts-copy-at-risk.md)
+- [A failed mark of custody was never repeated](failed-custody-mark-is-not-repeated.md)
+- [A failed stat or read of an intact index discarded the control records](failed-read-discards-control-records.md)
+- [A station whose writes fail hides those behind it from relaying](failed-writes-block-relaying.md)
+- [A start with a fast clock put `complete_since` weeks ahead](fast-clock-postdates-omission.md)
+- [A clock that is slightly ahead skips the last upload of a pass](fast-clock-skips-last-upload.md)
+- [A robot whose disk other files had filled raised no alert](filled-disk-raises-no-alert.md)
+- [A station's first offer displaces a better load](first-offer-displaces-better-load.md)
+- [A node could not start on a full Btrfs, or rebuild its index on a full disk](full-disk-prevents-start.md)
+- [A robot said that it was full after its backlog was saved](full-flag-outlasts-backlog.md)
+- [A full table stores headers that its next write deletes](full-table-flips-headers.md)
+- [A correction that is dated in the future hid a hazard](future-correction-hides-hazard.md)
+- [Ground without a cell centre had full recall, and its intent was never served](ground-without-cell-centre.md)
+- [A claim of history skipped the old members of a grown block](grown-block-escapes-history.md)
+- [The handshake jammed a pass that was far slower than published](handshake-jams-slow-pass.md)
+- [Later intents kept the next valley's old hazards away](history-limit-starves-intent.md)
+- [Import and export succeeded without the data](import-and-export-succeed-without-data.md)
+- [Import succeeded without an unmounted disk, and without known losses](import-ignores-absent-disk-and-known-losses.md)
+- [A read error during a statement discarded the control records](index-read-error-counts-as-damage.md)
+- [`half_life_s = inf` stopped `plan publish`](infinite-half-life.md)
+- [An interrupted enrolment reserved names without bundles](interrupted-enrolment.md)
+- [A pull whose output failed lost the directory's plan](interrupted-pull-loses-plan.md)
+- [Parameters that were not UTF-8 were altered](invalid-utf8-parameter-is-altered.md)
+- [The manual misstated ION's stop time of -1](ion-open-end.md)
+- [No undo returned to the key before last](key-undo-loses-key.md)
+- [A kill on a full disk gave away the reserved space](kill-on-full-disk-loses-reserve.md)
+- [Large numbers in `properties` came back rounded](large-property-is-rounded.md)
+- [The last copy was evicted or not sent](last-copies.md)
+- [A robot that heard late of two losses refused every capture](late-news-refuses-captures.md)
+- [A link kept what was decided when it opened](link-keeps-opening-terms.md)
+- [A listing cursor survived a rollback, and repeated rows](listing-cursor-survives-rollback.md)
+- [A pass idled once it had carried its planned volume](long-pass-idles-after-plan.md)
+- [The Python client sent its token for 127.0.0.2 to a proxy](loopback-token-goes-to-proxy.md)
+- [A station that loses its index with a segment raises no alert](lost-index-hides-missing-segment.md)
+- [A station forgot a lost retired stream, and never fetched it](lost-retired-stream-is-forgotten.md)
+- [A robot that could not write kept its claim after an undone retraction](marks-outlive-undone-retraction.md)
+- [A station that lost a segment file raised no alert](missing-segment-raises-no-alert.md)
+- [A station panicked when a neighbour stopped](neighbor-restart-panics-station.md)
+- [Deep `properties` made answers and exports unreadable](nested-properties-stop-exports.md)
+- [A new disk had only the manifest of the enrolment](new-disk-old-manifest.md)
+- [A query panicked while a manifest added a kind](new-kind-fails-query.md)
+- [New uploads made a restored station's backup pass as the whole archive](new-uploads-end-comparison.md)
+- [Newer observations overtook those that a station had missed](newer-item-overtakes-missed.md)
+- [`node --check` passed an archive that the start refused](node-check-passes-unusable-archive.md)
+- [Two nodes with one index](node-index-clash.md)
+- [Void receipts counted after an old backup with a clock set back](old-backup-with-slow-clock.md)
+- [One old summary withheld the history of every kind](old-summary-blocks-history.md)
+- [One source took 98% of `max_bytes` that another needed](one-source-fills-max-bytes.md)
+- [A lasting link never sent a payload again that the robot had evicted](open-link-never-resends-evicted.md)
+- [Another fleet claimed a directory without an index](other-fleet-claims-directory-without-index.md)
+- [A station in an outage kept an origin from uploading to others](outage-blocks-uploads.md)
+- [Receipts counted while an upload hung](outage-during-an-upload.md)
+- [An interrupted upload was not sent on the pass that was still open](overlapping-pass-drops-upload.md)
+- [A pack that returned with one bad byte was never read again](pack-returns-altered.md)
+- [A tiered station exceeded its quota by a third](packed-rows-exceed-quota.md)
+- [A docked robot's link deleted this week's plan](permanent-robot-link-deletes-plan.md)
+- [A download displaced a listed payload before two minutes](pin-ends-before-two-minutes.md)
+- [Next week's plan deleted this week's](plan-start-deletes-passes.md)
+- [A power loss beside small damage freed a put silently](power-loss-and-damage-hide-a-put.md)
+- [A pull discarded undos](pull-discards-undo.md)
+- [A satellite kept ranges from a station link that was already open](ranges-wait-on-open-station-link.md)
+- [A passing read error freed intact records](read-errors-free-intact-records.md)
+- [A station that could not write kept claiming completeness](read-only-station-claims.md)
+- [A readmission revived the receipts of a replaced disk](readmission-revives-receipts.md)
+- [An index rebuild forgot a missing segment file](rebuild-forgets-missing-segment.md)
+- [Receipts for payloads that a station cannot read](receipts-in-an-outage.md)
+- [Copying the bundle again changed a store's nonce and broke its lock](recopied-bundle-changes-store-identity.md)
+- [A removed token passed while the disk was slow](removed-token-on-slow-disk.md)
+- [Two kinds with one index](renumbered-kinds.md)
+- [A link that reopened at once sent the verified prefix again](reopened-link-repeats-prefix.md)
+- [A robot with a small cache downloaded the same payloads without end](repeated-intent-downloads-for-ever.md)
+- [A node whose executable was replaced could not restart itself](replaced-executable-prevents-restart.md)
+- [One key in `properties` made answers unreadable for the Rust client](reserved-key-breaks-answers.md)
+- [A restart made a station forget what it had lost](restart-forgets-missing-observation.md)
+- [A restarted station forgot which old headers it had left out](restart-forgets-omitted-history.md)
+- [A restart forgets the address of a host name](restart-forgets-resolved-address.md)
+- [A restart resets the replication lag](restart-resets-replication-lag.md)
+- [A satellite that restarted often kept an upload that it could not deliver](restarting-carrier-keeps-upload.md)
+- [A robot that restarted between passes never reported its wrong clock](restarts-hide-clock-error.md)
+- [A robot that restarted often never saved some of its puts](restarts-stall-uploads.md)
+- [A restored station listed its backup as the whole archive](restored-station-lists-backup-as-whole.md)
+- [After a step of the clocks, an origin on a lasting link never heard of a save](retired-receipt-is-not-announced-again.md)
+- [A comparison waited for a retired receipt](retired-receipt-stays-awaited.md)
+- [Retracted corrections displaced the mark of a valid one](retracted-corrections-displace-mark.md)
+- [A retraction hides other summaries from `known`](retraction-hides-other-summaries.md)
+- [A revised plan cleared or hid alerts](revision-clears-alerts.md)
+- [A revised plan overbooked a station's only antenna](revision-overbooks-antenna.md)
+- [The guard on revoking a robot's only peer counted unusable contacts](revocation-guard-unusable-contacts.md)
+- [The ROS bridge dropped messages silently](ros-lost-messages.md)
+- [The keepout mask was open over a hazard](ros-open-mask.md)
+- [A pause of the ROS bridge postdated messages without a stamp](ros-paused-bridge.md)
+- [A GPS receiver's clock misplaced ROS messages](ros-receiver-clock.md)
+- [A stop of the ROS bridge cut off a burst](ros-stop-in-a-burst.md)
+- [The ROS bridge signed hazards for the wrong ground](ros-wrong-position.md)
+- [`route_offset_m` drifted on a long edge](route-offset-on-long-edge.md)
+- [A repeated query stopped a satellite's relaying](satellite-query-stops-relaying.md)
+- [`cairn_saved_observations` counted what only one station held](saved-metric-counts-retired.md)
+- [A saved observation stayed under `lost`](saved-observation-stays-listed-as-lost.md)
+- [A scan of another kind hid a terrain scan](scan-hidden-by-other-kind.md)
+- [A robot that ran two hours a day was not scrubbed weekly](scrub-follows-uptime.md)
+- [A second loss of a repaired payload was not announced](second-loss-is-not-announced.md)
+- [A claim kept a shared clock lead after the clocks were corrected](shared-clock-lead-postdates-claim.md)
+- [A silent or slow archive](silent-archive.md)
+- [A robot with two links sent a station neither its last copy nor anything else](simultaneous-links-withhold-last-copy.md)
+- [An alias that was skipped in an interrupted pass never arrived](skipped-alias-escapes-claim.md)
+- [A slow upload timed out while it progressed](slow-upload-times-out.md)
+- [An inventory of 1.8 KB exhausted a station's memory](small-inventory-exhausts-memory.md)
+- [STAC returned the complement of a polygon](stac-intersects-returns-complement.md)
+- [A STAC `next` link worked on another disk](stac-next-link-is-not-validated.md)
+- [A stalled disk at the receiver blocked control messages](stalled-disk-blocks-control.md)
+- [A stalled transfer made a station free its only copy](stalled-reception-frees-retained-record.md)
+- [A refused start logged a secret of digits](start-error-logs-numeric-secret.md)
+- [A refused start logged a secret](start-error-logs-secret.md)
+- [Every start began under the manifest of the enrolment](start-under-old-manifest.md)
+- [A station said `saved` for an observation that only it held](station-says-saved-before-any-receipt.md)
+- [A station that is stopped during the mount loses the packs beneath it](stopped-station-loses-hidden-packs.md)
+- [A claim about summaries counted for headers](summary-claim-counts-for-headers.md)
+- [One station's superseded key stopped all saving](superseded-key-stops-saving.md)
+- [A retraction that an old backup superseded did not spread](superseded-page-does-not-spread.md)
+- [A thin footprint across the antimeridian was empty in GeoParquet](thin-footprint-across-antimeridian.md)
+- [A watch kept its slot after its client had closed a TLS connection](tls-close-leaves-watch-running.md)
+- [A put stored other bytes than its client meant](transfer-coding-is-stored.md)
+- [A lost sole copy raised no alert if its record's head was destroyed](unidentified-loss-raises-no-alert.md)
+- [A pack below the mount point](unmount-during-upload.md)
+- [A station that has not read its archive lists it as whole (open)](unread-archive-passes-as-whole.md)
+- [One failed read of the archived manifest](unread-archived-manifest.md)
+- [A log pipe that nobody read stopped all links](unread-log-pipe-stops-saving.md)
+- [A passing read error left a false loss in the status](unreadable-zeros-stay-listed-as-lost.md)
+- [A station that could not write a payload presented its archive as whole](unwritten-payload-is-not-missing.md)
+- [A full station or a degraded link kept satellites from relaying](useless-link-blocks-relaying.md)
+- [`cairn archive verify` called damaged packs intact](verify-passes-damage.md)
+- [A watch kept a mark that a query had lost](watch-keeps-lost-correction.md)
+- [A watch missed an entry that returned when a chain of corrections broke](watch-misses-broken-correction-chain.md)
+- [A watch without a cursor skipped changes when it was retried](watch-retry-skips-changes.md)
+- [Two nodes with a working path never linked](working-path-never-links.md)

@@ -47,7 +47,8 @@ On the scenarios that 0.3.0 draws from seeds 9400000 to 9402999, together with t
 | Accepted and never saved | 17,971 | 18,081 | 38 |
 | Entry recall | 0.4260 | 0.4257 | 0.0003 |
 
-New captures wait behind copies at risk, so more of them die with their origins' disks. Seed 9400400 breaks promise 4, with 32 s, on a link whose offers are spare ranges; it is not diagnosed.
+New captures wait behind copies at risk, so more of them die with their origins' disks. Seed 9400400 then broke promise 4, with 32 s, until [its cause](simultaneous-links-withhold-last-copy.md) was fixed.
+Scenario 329626 keeps promise 2 at its own run seed, but not at most others; `sole_copy_at_a_station_survives_at_any_run_seed` is expected to fail.
 
 After two losses, a full robot holds up to half of its store in custody, uploads it ahead of new captures, and takes no download, until the receipts of its cache arrive.
 A new robot cannot date earlier losses, and treats them as recent for 16 cycles.

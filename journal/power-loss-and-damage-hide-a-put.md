@@ -14,5 +14,6 @@ For the second, the tester suggested an alias in each tombstone. That misses a l
 
 **Tests.** `cairn-store/tests/store/power_losses.rs`.
 
-**Cost.** A group of puts takes two syncs, and a transaction one more than it did. The only measurement is from a machine with a load average of 70, with a Python client,
+**Cost.** A group of puts takes two syncs, and a transaction one more than it did. On an idle machine, one client puts 18 to 25% less than with 0.3.0, and 16 clients
+about as much ([figures](../docs/benchmarks.md#queries-and-puts); they include the other fixes). The first measurement overstated that. It is from a machine with a load average of 70, with a Python client,
 50 KB puts and three alternating runs. One client got 383 to 598 puts a second from 0.3.0 and 122 to 357 from a development build with the fix, and 16 clients got 1,095 to 1,461 and 803 to 1,661.
