@@ -47,6 +47,9 @@ On the scenarios that 0.3.0 draws from seeds 9400000 to 9402999, together with t
 | Accepted and never saved | 17,971 | 18,081 | 38 |
 | Entry recall | 0.4260 | 0.4257 | 0.0003 |
 
+With the later fixes, at b0b207a, the same rows are 188 (22), 9,380 (28), 18,031 (43) and 0.4249 (0.0004), and 141123 keeps promise 2 at run seeds 1 to 40.
+Its total of lost observations has not fallen (477 before, 491 after, standard error 21), and 71 more are never saved.
+
 New captures wait behind copies at risk, so more of them die with their origins' disks. Seed 9400400 then broke promise 4, with 32 s, until [its cause](simultaneous-links-withhold-last-copy.md) was fixed.
 Scenario 329626 keeps promise 2 at its own run seed, but not at most others; `sole_copy_at_a_station_survives_at_any_run_seed` is expected to fail.
 
