@@ -107,6 +107,7 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 
 Each says who found it, how it showed, its cause, its fix and its test.
 
+- [A lease does not end for a robot with rare passes (open)](rare-passes-renew-lease.md)
 - [An old backup hid the number of a readmission](backup-hides-readmission.md)
 - [A revocation from a backup reverted the areas](backup-reverts-areas.md)
 - [A download budget held back a payload that an intent named](budget-blocks-named-payload.md)

@@ -14,7 +14,7 @@ Found by the custody, history and second core testers, all models, on real proce
 | A link is replaced in mid-upload | The new link acknowledged the prefix, which the store keeps as cache. | The satellite takes that prefix into custody. |
 
 The first version counted an outage of all stations towards those 16 cycles. After one of 36 hours, 72 leases lapsed in place of 4, and the test `backlog` saved 0.793 in place of 0.823
-(simulated). The time that the first saved upload has waited is therefore left out. Restarting the 16 cycles at each such save would let a holder renew for ever for a robot that saves rarely.
+(simulated). The time that the first saved upload has waited is therefore left out. We expected that to leave the limit in force for a robot that saves rarely, and [were wrong](rare-passes-renew-lease.md).
 
 **Rejected.** Sending every overdue upload to another carrier ahead of new ones: in an outage of all stations, that would copy the backlog to every satellite.
 A holder counts as failed only after a later upload has been saved, or for the one observation of a probe.

@@ -13,6 +13,7 @@ Where two directories have given one index to different nodes, the lower version
 The first version checked only the node's own index. A tester of the fix, a model, then had a third node relay an enrolment that was never published, which locked out a robot in service,
 and a kind, which renumbered the kinds beside robots of 0.3.0. `tests/cases/unpublished_node_displaces_serving_node.py` shows the first.
 A node cannot tell such a page from one that was in force, so after a clash the missed changes still wait for the operator's pull; `node_gets_a_missed_change_whose_page_clashes_on_an_index` is expected to fail.
+One clash withholds every page, also that of an unrelated retraction, as a further tester, a model, showed. Withholding only the pages that clash has not been tried.
 
 **Tests.** `superseded_page_is_sent_once_on_every_link_ahead_of_the_announcement`, `lower_version_of_a_page_reaches_the_driver_if_it_is_authentic`, `relayed_pages_give_a_node_every_change_that_it_has_missed`, `page_that_would_displace_a_node_or_kind_is_not_relayed`, and `tests/cases/old_backup_undoes_retraction.py`.
 
