@@ -40,6 +40,8 @@ with Fleet(
         shutil.rmtree(f"{fleet.root}/fleet")
         shutil.copytree(f"{fleet.root}/backup", f"{fleet.root}/fleet")
     previous_number = fleet.get_status("station-0")["manifest_number"]
+    # A manifest's number is the time in seconds, or higher after quick changes. The backup's must exceed it.
+    time.sleep(max(previous_number + 1.5 - time.time(), 0))
     fleet.run_cairn("fleet", "set-address", "robot-1", "127.0.0.1:1")
     require_setup(fleet.start_node("robot-1"), "robot-1 to start")
     require_setup(
