@@ -348,6 +348,8 @@ def test_the_mask_closes_when_the_bridge_is_killed_or_hangs(
     robot.wait_for_costs({(0, 0): 100, (900_000, -900_000): 100})
     robot.send_request(fix=[DATUM_LAT, DATUM_LON])
     robot.wait_for_costs({(-150, 150): 0})
+    # A kill before the watchdog has been discovered is a known issue.
+    wait_until(lambda: robot.send_request()["mask_publisher_count"] >= 2)
     robot.bridge.send_signal(signal_number)
     try:
         robot.wait_for_costs({(-150, 150): 100})

@@ -72,6 +72,8 @@ def main() -> None:
     deadline_s = time.monotonic() + DELIVERY_TIMEOUT_S
     while not mask.publisher.get_subscription_count() and time.monotonic() < deadline_s:
         time.sleep(0.05)
+    # The first mask may have preceded the discovery of its subscriber.
+    mask.invalidate_mask()
     mask.stop_updates(KEEPOUT_COST, DELIVERY_TIMEOUT_S)
 
 
