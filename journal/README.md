@@ -107,6 +107,9 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 
 Each says who found it, how it showed, its cause, its fix and its test.
 
+- [A file that was falsely reported as absent was overwritten](false-enoent-overwrites-records.md)
+- [A segment that was lost with the index went unnoticed](lost-index-hides-missing-segment.md)
+- [One wrong read freed an intact copy when the quarantine was full](one-wrong-read-frees-copy.md)
 - [A lease does not end for a robot with rare passes (open)](rare-passes-renew-lease.md)
 - [An old backup hid the number of a readmission](backup-hides-readmission.md)
 - [A revocation from a backup reverted the areas](backup-reverts-areas.md)
@@ -257,7 +260,9 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A refused start logged a secret of digits](start-error-logs-numeric-secret.md)
 - [A refused start logged a secret](start-error-logs-secret.md)
 - [Every start began under the manifest of the enrolment](start-under-old-manifest.md)
+- [A station or satellite accepted another fleet's directory](station-claims-foreign-directory.md)
 - [A station said `saved` for an observation that only it held](station-says-saved-before-any-receipt.md)
+- [A stop forgot a failed mark of custody](stop-forgets-failed-custody-mark.md)
 - [A station that is stopped during the mount loses the packs beneath it](stopped-station-loses-hidden-packs.md)
 - [A claim about summaries counted for headers](summary-claim-counts-for-headers.md)
 - [One station's superseded key stopped all saving](superseded-key-stops-saving.md)

@@ -9,7 +9,7 @@ into a new file of the same name. Restoring the old file, as the manual allows a
 start had yet removed their rows.
 
 **Fix.** The salvage keeps every recorded range and every row in custody that reaches into a missing or short file, for all roles.
-If the index is lost together with the file, nothing says that the file existed; the manual states that limit.
+[A file that is lost with the index](lost-index-hides-missing-segment.md) needed another fix.
 
 **Test.** `read_errors::a_rebuild_writes_no_record_where_a_missing_segment_was` in cairn-store.
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::{OwnerFleet, StoreConfig};
 use crate::directory::{check_owner, write_file_atomically};
-use crate::error::{Result, StoreError, ignore_not_found, is_media_error};
+use crate::error::{Result, StoreError, ignore_not_found, ignore_unlisted_file, is_media_error};
 use crate::identity::Identity;
 use crate::index_view::IndexView;
 use crate::record::Records;
@@ -48,7 +48,8 @@ impl Binding {
     /// Refuses the directory of another node or fleet. Returns the bound identity, or `None` if the file is missing or
     /// damaged; the stored manifest or records then tell the fleet. No connection of this process to the index may be open.
     pub fn read_checked(config: &StoreConfig) -> Result<Option<Identity>> {
-        let bytes = match ignore_not_found(fs::read(config.directory.join(BINDING_FILE))) {
+        let path = config.directory.join(BINDING_FILE);
+        let bytes = match ignore_unlisted_file(&path, fs::read(&path)) {
             Err(error) if is_media_error(&error) => None,
             result => result?,
         };
@@ -64,7 +65,8 @@ impl Binding {
         };
         if is_foreign {
             let reason = "it belongs to another fleet; mount this node's disk, or give it an empty directory and run \
-                          `cairn fleet init-disk`";
+                          `cairn fleet init-disk`. If it is this node's disk, copy the current manifest.records into \
+                          the bundle";
             return Err(StoreError::from_directory(&config.directory, reason));
         }
         let identity = binding.map(|binding| Identity::new(&binding.node, &binding.role, binding.nonce));
@@ -91,19 +93,20 @@ fn has_foreign_manifest(directory: &Path, fleet: &OwnerFleet) -> Result<Option<b
     Ok(operator_records.peek().is_some().then(|| !operator_records.any(|record| record.verify(&*fleet.signer))))
 }
 
-/// Returns whether one of the first records has this node's name as its source, and `fleet` has signed none of them.
-/// A record of another source may only be newer than the bundle's manifest.
+/// Returns whether one of the first records has the name or index of a member as its source, and `fleet` has signed none
+/// of them. A record of another source may only be newer than the bundle's manifest.
 fn has_foreign_records(config: &StoreConfig, fleet: &OwnerFleet) -> Result<bool> {
     let records = Records::open_for_lookup(&config.directory);
     let mut addresses = 0..ignore_not_found(records.segments.find_end_address())?.unwrap_or(0);
-    let mut has_own_name = false;
+    let mut has_known_source = false;
     for _ in 0..SAMPLED_RECORD_COUNT {
         let Some((_, prefix)) = records.scan_prefixes(addresses.clone(), |_, _| true, &mut Vec::new())? else { break };
         if prefix.envelope.verify(&config.fleet, &*fleet.signer).is_ok() {
             return Ok(false);
         }
-        has_own_name |= prefix.envelope.header().metadata.source == config.get_node_name();
+        has_known_source |= prefix.location.alias.stream.source().index() < config.fleet.nodes.len()
+            || config.fleet.nodes.iter().any(|member| member.name == prefix.envelope.header().metadata.source);
         addresses.start = records.get_range(&prefix.location).end;
     }
-    Ok(has_own_name)
+    Ok(has_known_source)
 }

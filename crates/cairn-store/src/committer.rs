@@ -9,9 +9,11 @@ use std::time::Duration;
 
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::storage::StorageClass;
+use prost::Message as _;
 
 use crate::change::{Change, Effect, Group, Outcome};
 use crate::error::{Result, StoreError};
+use crate::index::read::UNMARKED_ENTRY_KEY;
 use crate::index::row::{find_row, is_current_row};
 use crate::index::summaries::{WINDOW_ARRIVAL_COUNT, summarize_window};
 use crate::index::write::{Durability, Index};
@@ -39,13 +41,16 @@ pub struct Committer {
     pub undecided: Vec<Arc<Extent>>,
     /// The removals of failed commits, by arrival. They precede every later change until a commit succeeds.
     pub pending_removals: BTreeMap<i64, Change>,
-    /// The records whose mark of custody could not be written or synced. Every group tries again.
+    /// The records whose mark of custody could not be written or synced. The index keeps them, and every group tries again.
     pub unmarked: AliasSet,
 }
 
 impl Committer {
     /// Returns when every sender is dropped and every job is done.
     pub fn run_jobs(mut self, receiver: Receiver<Job>) {
+        if !self.unmarked.is_empty() {
+            self.run_group(Vec::new());
+        }
         loop {
             let idle_timeout = if self.unmarked.is_empty() { Duration::MAX } else { MARK_RETRY_INTERVAL };
             let timeout = if self.undecided.is_empty() { idle_timeout } else { RETRY_INTERVAL };
@@ -130,7 +135,8 @@ impl Committer {
             tracing::warn!(%error, "cannot checkpoint the index on a full disk");
         }
         let (results, effects) = result?;
-        volume.directory.write_generation(self.index.synced_state.generation, !is_recoverable);
+        let segment_count = volume.records.segments.get_segment_count();
+        volume.directory.write_generation(self.index.synced_state.generation, segment_count, !is_recoverable);
         if changes.iter().any(|change| matches!(change, Change::Packs(_) | Change::Quarantine { .. })) {
             let connection = &self.index.connection;
             match read_archive_state(connection).and_then(|state| Ok((state, read_index_bytes(connection)?))) {
@@ -181,6 +187,10 @@ impl Committer {
                 {
                     unmarked.insert(location.alias);
                 }
+            }
+            if unmarked != self.unmarked {
+                let value = (!unmarked.is_empty()).then(|| unmarked.to_encoded().encode_to_vec());
+                group.index.set_entry(UNMARKED_ENTRY_KEY, value.as_deref())?;
             }
             if sync_error.is_none() {
                 sync_result.get_or_init(|| Ok(volume.records.segments.sync_changes()?)).clone()?;

@@ -60,6 +60,13 @@ pub fn read_generation(directory: &Path) -> Option<i64> {
     Some(i64::from_be_bytes(*fs::read(directory.join(GENERATION_FILE)).ok()?.first_chunk()?))
 }
 
+/// Returns a lower bound of the number of segments that the store has written to. Release 0.3.0 recorded none.
+pub fn read_segment_count(directory: &Path) -> u64 {
+    let bytes = fs::read(directory.join(GENERATION_FILE)).unwrap_or_default();
+    let [count, complement] = [8, 12].map(|offset| Some(u32::from_be_bytes(*bytes.get(offset..)?.first_chunk()?)));
+    count.filter(|count| complement == Some(!count)).map_or(0, u64::from)
+}
+
 /// The sizes of the file system that holds a directory.
 pub struct FileSystemSpace {
     pub total_bytes: u64,
@@ -176,13 +183,14 @@ impl Directory {
 
     /// A failure is only logged: an older value is still a lower bound. `is_synced` is for a commit whose loss recovery
     /// must notice, also after a power loss.
-    pub fn write_generation(&self, generation: i64, is_synced: bool) {
+    pub fn write_generation(&self, generation: i64, segment_count: u64, is_synced: bool) {
+        let counts = [segment_count as u32, !segment_count as u32].map(u32::to_be_bytes);
+        let bytes = [&generation.to_be_bytes(), counts.as_flattened()].concat();
         let sync_file =
             |file: &File| (self.fault_injector)(DurableStep::SyncGeneration).and_then(|()| file.sync_data());
         if let Some(file) = &*self.generation_file.lock()
-            && let Err(error) = file
-                .write_all_at(&generation.to_be_bytes(), 0)
-                .and_then(|()| if is_synced { sync_file(file) } else { Ok(()) })
+            && let Err(error) =
+                file.write_all_at(&bytes, 0).and_then(|()| if is_synced { sync_file(file) } else { Ok(()) })
         {
             tracing::warn!(%error, generation, "cannot write the bound of the index's generation");
         }

@@ -73,6 +73,28 @@ pub(crate) fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>
     }
 }
 
+pub(crate) fn describe_inconsistent_listing(path: &Path) -> io::Error {
+    io::Error::other(format!(
+        "a lookup and the listing of its directory disagree on whether {path:?} exists; check the file system, and \
+         start again"
+    ))
+}
+
+/// As [`ignore_not_found`] for a `lookup` of `path`, but fails if the directory lists a file that was not found.
+pub(crate) fn ignore_unlisted_file<T>(path: &Path, lookup: io::Result<T>) -> io::Result<Option<T>> {
+    let found = ignore_not_found(lookup)?;
+    if found.is_none()
+        && let Some(directory) = path.parent()
+    {
+        for entry in ignore_unlisted_file(directory, std::fs::read_dir(directory))?.into_iter().flatten() {
+            if Some(&*entry?.file_name()) == path.file_name() {
+                return Err(describe_inconsistent_listing(path));
+            }
+        }
+    }
+    Ok(found)
+}
+
 impl StoreError {
     /// Returns whether the quota or the disk is exhausted.
     pub fn is_storage_full(&self) -> bool {

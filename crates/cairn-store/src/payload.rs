@@ -250,11 +250,19 @@ impl Store {
         self.start_removal(row, &StoreError::Corrupt(row.location.alias))
     }
 
+    /// Returns whether a second read from the disk also finds wrong bytes. A cable or a controller may have altered the first.
+    fn confirm_corruption(&self, row: &PayloadRow) -> bool {
+        let records = &self.volume().records;
+        records.segments.drop_cached_pages(records.get_range(&row.location));
+        matches!(row.verify_record(records), Err(StoreError::Corrupt(_)))
+    }
+
     /// As [`Self::start_quarantine`], after a read that failed with `error`.
     pub(crate) fn start_removal(&self, row: &PayloadRow, error: &StoreError) -> mpsc::Receiver<Result<()>> {
         let (alias, size_bytes) = (row.location.alias, row.location.size_bytes);
         let (listener, (sender, receiver)) = (self.volume().listener.clone(), mpsc::channel());
-        let change = Change::Quarantine { row: row.clone(), is_corrupt: matches!(error, StoreError::Corrupt(_)) };
+        let is_corrupt = matches!(error, StoreError::Corrupt(_)) && (row.is_packed() || self.confirm_corruption(row));
+        let change = Change::Quarantine { row: row.clone(), is_corrupt };
         self.submit_change(change, move |result| {
             let _ = sender.send(result.map(|_| listener(Notice::Corrupted { alias, size_bytes })));
         });

@@ -15,7 +15,7 @@ use cairn_model::storage::{StorageClass, StorageProfile};
 use crate::config::StoreConfig;
 use crate::error::{Result, StoreError};
 use crate::payload_store::PayloadStore;
-use crate::segments::{SECTOR_BYTES, Segments};
+use crate::segments::{SECTOR_BYTES, SEGMENT_BYTES, Segments};
 
 /// Nonce (8), class (1), checksum (8) and envelope length (2).
 const PREFIX_BYTES: usize = 19;
@@ -203,6 +203,15 @@ impl Records {
     /// Returns the addresses of the segments whose files lack a part of `range`.
     pub fn list_short_segments(&self, range: &Range<u64>) -> io::Result<Vec<Range<u64>>> {
         self.segments.list_short_segments(range, self.alignment_bytes)
+    }
+
+    /// Returns whether `range` reaches into a missing or truncated file. A whole segment stands for a file of unknown
+    /// length.
+    pub fn is_range_absent(&self, range: &Range<u64>) -> io::Result<bool> {
+        if range.start.is_multiple_of(SEGMENT_BYTES) && range.end - range.start == SEGMENT_BYTES {
+            return Ok(self.segments.read_file_length(range.start / SEGMENT_BYTES)? == 0);
+        }
+        Ok(!self.list_short_segments(range)?.is_empty())
     }
 
     pub fn get_range(&self, location: &Location) -> Range<u64> {

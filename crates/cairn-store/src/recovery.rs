@@ -47,7 +47,7 @@ use crate::index::damage::{
 use crate::index::file::IndexFile;
 use crate::index::headers::read_restored_headers;
 use crate::index::item_row::ItemDecoder;
-use crate::index::read::{read_alias_set, read_entries};
+use crate::index::read::{read_alias_set, read_entries, read_unmarked_aliases};
 use crate::index::row::{PayloadRow, find_row, select_rows};
 use crate::index::streams::{read_changed_streams, read_live_alias_set, read_retired_item_count};
 use crate::index::write::{Durability, Index, IndexChange};
@@ -130,12 +130,14 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
         result => (result?, None),
     };
     let Recovered { index, allocator, partials, retained, unreadable, missing_count, state } = recovered;
-    directory.write_generation(index.state.generation, true);
+    records.segments.finish_recovery();
+    directory.write_generation(index.state.generation, records.segments.get_segment_count(), true);
     finish_rebuild(&config.directory)?;
     directory.refill_reserved_space();
     directory.quarantine.read_summary();
     let zero_fill = ZeroFill::new(config.get_reserve_share_bytes() / 2);
     let archive_state = read_archive_state(&index.connection)?;
+    let unmarked = read_unmarked_aliases(&index.connection)?;
     let space =
         Space { allocator, zero_fill, used_bytes: index.state.footprint_bytes - archive_state.packed_footprint_bytes };
     let volume = Arc::new(Volume::new(config, directory, records, space, index.state.scrub_cursor));
@@ -148,7 +150,7 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
         extent.count_written_bytes(row.get_held_bytes());
         partial_extents.insert(row.location.alias, extent);
     }
-    let (undecided, pending_removals, unmarked) = Default::default();
+    let (undecided, pending_removals) = Default::default();
     let committer = Committer { index, volume, partials: partial_extents, undecided, pending_removals, unmarked };
     Ok(RecoveredStore { committer, index_file, state, rebuild_cause, missing_count })
 }
@@ -239,7 +241,7 @@ impl<'a> Recovery<'a> {
         })?;
         self.empty_log_if_full()?;
         self.salvaged_custody = salvage.get_custody();
-        self.reclaim_gaps(0, u64::MAX)
+        Ok(Recovered { missing_count: salvage.missing_count as usize, ..self.reclaim_gaps(0, u64::MAX)? })
     }
 
     fn empty_log_if_full(&self) -> Result<()> {
@@ -300,8 +302,7 @@ impl<'a> Recovery<'a> {
         let (connection, mut absent) = (&self.index.connection, Vec::new());
         for range in read_damaged_ranges(connection)? {
             let row = range.alias.map(|alias| find_row(connection, alias)).transpose()?.flatten();
-            if row.is_none_or(|row| !row.is_whole()) && !self.records.list_short_segments(&range.addresses)?.is_empty()
-            {
+            if row.is_none_or(|row| !row.is_whole()) && self.records.is_range_absent(&range.addresses)? {
                 absent.push(range);
             }
         }

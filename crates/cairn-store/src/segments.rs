@@ -1,23 +1,26 @@
 //! One sparse byte address space, stored in segment files of a fixed span.
+//!
+//! A file system can falsely report a file as absent. So a recovery fails if a lookup contradicts the listing of the
+//! directory, and no write goes to an existing file that the listing lacked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use lru::LruCache;
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, Mode, OFlags, SeekFrom, fallocate, openat, seek, statfs};
+use rustix::fs::{Advice, FallocateFlags, Mode, OFlags, SeekFrom, fadvise, fallocate, openat, seek, statfs};
 use rustix::io::Errno;
 
 use crate::config::{DurableStep, FaultInjector, ReadFaultInjector, StoreConfig};
-use crate::error::{ignore_not_found, is_media_error};
+use crate::error::{describe_inconsistent_listing, ignore_not_found, is_media_error};
 
 pub const SEGMENT_DIRECTORY: &str = "segments";
 /// A 200 GB satellite has 12 segments, which bounds both its open files and the syncs per group.
@@ -71,6 +74,15 @@ fn format_file_name(segment: u64) -> String {
     format!("{segment:08}")
 }
 
+fn list_segments(directory: &Path) -> io::Result<BTreeSet<u64>> {
+    let mut segments = BTreeSet::new();
+    for entry in fs::read_dir(directory)? {
+        segments
+            .extend(entry?.file_name().to_str().filter(|name| name.len() == 8).and_then(|it| it.parse::<u64>().ok()));
+    }
+    Ok(segments)
+}
+
 pub struct Segments {
     directory: PathBuf,
     /// Writable segments are opened through it, so that a renamed or detached directory keeps its own files.
@@ -81,6 +93,9 @@ pub struct Segments {
     /// The file system is XFS. It allocates extra blocks after each write that extends a file, and never frees those that
     /// a later write leaves inside the file. The mutex serializes changes of length.
     speculative_allocation: Option<Mutex<()>>,
+    /// The files that the opening has listed, or that a write has created since.
+    writable_segments: Mutex<BTreeSet<u64>>,
+    is_recovering: AtomicBool,
     cached_files: Mutex<LruCache<u64, Arc<File>>>,
     /// These stay open until they are synced, so that the sync reports their writeback errors.
     dirty_files: Mutex<BTreeMap<u64, Arc<File>>>,
@@ -95,6 +110,8 @@ impl Segments {
             fault_injector: None,
             read_fault_injector: None,
             speculative_allocation: None,
+            writable_segments: Mutex::default(),
+            is_recovering: false.into(),
             cached_files: Mutex::new(LruCache::new(MAX_CACHED_FILE_COUNT)),
             dirty_files: Mutex::default(),
             failed_sync_count: AtomicU64::new(0),
@@ -108,8 +125,37 @@ impl Segments {
             fault_injector: Some(config.fault_injector.clone()),
             read_fault_injector: config.read_fault_injector.clone(),
             speculative_allocation: is_xfs.then(Mutex::default),
+            writable_segments: Mutex::new(list_segments(&config.directory.join(SEGMENT_DIRECTORY))?),
+            is_recovering: true.into(),
             ..Self::open_read_only(&config.directory)
         })
+    }
+
+    /// From now on, a listed file that is absent only fails the reads of its records.
+    pub fn finish_recovery(&self) {
+        self.is_recovering.store(false, Ordering::Relaxed);
+    }
+
+    /// Returns the number after that of the last writable segment.
+    pub fn get_segment_count(&self) -> u64 {
+        self.writable_segments.lock().last().map_or(0, |segment| segment + 1)
+    }
+
+    pub fn is_writable(&self, segment: u64) -> bool {
+        self.writable_segments.lock().contains(&segment)
+    }
+
+    /// Returns `None` if `lookup` has not found the file of `segment`.
+    fn check_lookup<T>(&self, segment: u64, lookup: io::Result<T>) -> io::Result<Option<T>> {
+        let found = ignore_not_found(lookup)?;
+        if self.is_recovering.load(Ordering::Relaxed) && found.is_some() != self.is_writable(segment) {
+            return Err(describe_inconsistent_listing(&self.get_path(segment)));
+        }
+        Ok(found)
+    }
+
+    fn find_file(&self, segment: u64) -> io::Result<Option<Arc<File>>> {
+        self.check_lookup(segment, self.open_file(segment, false))
     }
 
     fn get_path(&self, segment: u64) -> PathBuf {
@@ -125,6 +171,7 @@ impl Segments {
         self.fault_injector.as_ref().map_or(Err(io::ErrorKind::ReadOnlyFilesystem.into()), |inject| inject(step))
     }
 
+    /// With `may_create`, it fails with [`io::ErrorKind::AlreadyExists`] for a file that is not writable.
     fn open_file(&self, segment: u64, may_create: bool) -> io::Result<Arc<File>> {
         let open_uncached = || {
             let Some(directory) = &self.directory_file else { return File::open(self.get_path(segment)).map(Arc::new) };
@@ -136,10 +183,16 @@ impl Segments {
                 return open_with_flags(OFlags::empty());
             }
             self.begin_step(DurableStep::CreateSegment)?;
-            let file = open_with_flags(OFlags::CREATE)?;
+            let exclusion = if self.is_writable(segment) { OFlags::empty() } else { OFlags::EXCL };
+            let file = open_with_flags(OFlags::CREATE | exclusion)?;
+            self.writable_segments.lock().insert(segment);
             self.sync_names().map(|()| file)
         };
-        self.cached_files.lock().try_get_or_insert(segment, open_uncached).cloned()
+        let mut cached_files = self.cached_files.lock();
+        if may_create && !self.is_writable(segment) {
+            cached_files.pop(&segment);
+        }
+        cached_files.try_get_or_insert(segment, open_uncached).cloned()
     }
 
     /// Makes the directory entries of the segments durable.
@@ -159,7 +212,7 @@ impl Segments {
         let mut is_present = true;
         for piece in split_range(address, buffer.len()) {
             let part = &mut buffer[piece.bytes];
-            match ignore_not_found(self.open_file(piece.segment, false))? {
+            match self.find_file(piece.segment)? {
                 Some(file) => is_present &= read_or_fill_zeros(&file, piece.file_offset, part)?,
                 None => {
                     part.fill(0);
@@ -216,9 +269,13 @@ impl Segments {
         change: impl Fn(&File, &Piece) -> io::Result<()>,
     ) -> io::Result<()> {
         for piece in split_range(range.start, (range.end - range.start) as usize) {
-            let file = match self.open_file(piece.segment, may_create) {
-                Err(error) if !may_create && error.kind() == io::ErrorKind::NotFound => continue,
-                result => result?,
+            let file = if may_create {
+                self.open_file(piece.segment, true)?
+            } else {
+                let Some(file) = self.find_file(piece.segment)?.filter(|_| self.is_writable(piece.segment)) else {
+                    continue;
+                };
+                file
             };
             change(&file, &piece)?;
             self.dirty_files.lock().entry(piece.segment).or_insert(file);
@@ -254,6 +311,18 @@ impl Segments {
         for piece in split_range(start, (end - start) as usize).filter(|piece| !piece.bytes.is_empty()) {
             if let Ok(file) = self.open_file(piece.segment, false) {
                 start_file_writeback(&file, piece.file_offset, piece.bytes.len() as u64);
+            }
+        }
+    }
+
+    /// Makes the next read of `range` go to the disk, unless its pages are dirty.
+    pub fn drop_cached_pages(&self, range: Range<u64>) {
+        for Piece { segment, file_offset, bytes } in split_range(range.start, (range.end - range.start) as usize) {
+            if let Ok(file) = self.open_file(segment, false) {
+                // Linux keeps a page that the range covers only in part.
+                let start_offset = file_offset - file_offset % WRITEBACK_BLOCK_BYTES;
+                let end_offset = (file_offset + bytes.len() as u64).next_multiple_of(WRITEBACK_BLOCK_BYTES);
+                let _ = fadvise(&*file, start_offset, NonZeroU64::new(end_offset - start_offset), Advice::DontNeed);
             }
         }
     }
@@ -297,9 +366,10 @@ impl Segments {
     pub fn find_data(&self, range: Range<u64>) -> io::Result<Option<u64>> {
         for piece in split_range(range.start, range.end.saturating_sub(range.start) as usize) {
             let seek_data = |file: Arc<File>| Ok(seek(&*file, SeekFrom::Data(piece.file_offset))?);
-            let offset = match self.open_file(piece.segment, false).and_then(seek_data) {
-                Ok(offset) => offset,
-                Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::NOENT | Errno::NXIO)) => continue,
+            let offset = match self.find_file(piece.segment).and_then(|file| file.map(seek_data).transpose()) {
+                Ok(Some(offset)) => offset,
+                Ok(None) => continue,
+                Err(error) if Errno::from_io_error(&error) == Some(Errno::NXIO) => continue,
                 // The reader of this address meets the error again, and reports it.
                 Err(error) if is_media_error(&error) => piece.file_offset,
                 Err(error) => return Err(error),
@@ -311,10 +381,15 @@ impl Segments {
 
     /// Returns 0 for a file that is missing.
     pub fn read_file_length(&self, segment: u64) -> io::Result<u64> {
+        Ok(self.find_file_length(segment)?.unwrap_or(0))
+    }
+
+    fn find_file_length(&self, segment: u64) -> io::Result<Option<u64>> {
         let (path, address) = (self.get_path(segment), segment * SEGMENT_BYTES);
-        let metadata = ignore_not_found(self.inject_read_fault(address..address).and_then(|()| path.metadata()))
+        let metadata = self
+            .check_lookup(segment, self.inject_read_fault(address..address).and_then(|()| path.metadata()))
             .map_err(|error| io::Error::new(error.kind(), format!("cannot examine {path:?}: {error}")))?;
-        Ok(metadata.map_or(0, |metadata| metadata.len().min(SEGMENT_BYTES)))
+        Ok(metadata.map(|metadata| metadata.len().min(SEGMENT_BYTES)))
     }
 
     /// Returns all addresses of each segment whose file is missing, or ends a whole `alignment_bytes` before its part of
@@ -331,12 +406,14 @@ impl Segments {
 
     /// Returns the address after the last byte of the last segment file.
     pub fn find_end_address(&self) -> io::Result<u64> {
-        let mut last_segment = None;
-        for entry in fs::read_dir(&self.directory)? {
-            last_segment = last_segment
-                .max(entry?.file_name().to_str().filter(|name| name.len() == 8).and_then(|name| name.parse().ok()));
+        let listed_count = list_segments(&self.directory)?.last().map_or(0, |segment| segment + 1);
+        let segment_count = listed_count.max(self.get_segment_count());
+        if self.find_file_length(segment_count)?.is_some() {
+            return Err(describe_inconsistent_listing(&self.get_path(segment_count)));
         }
-        last_segment.map_or(Ok(0), |segment| Ok(segment * SEGMENT_BYTES + self.read_file_length(segment)?))
+        let Some(segment) = segment_count.checked_sub(1) else { return Ok(0) };
+        let length = self.find_file_length(segment)?;
+        Ok(segment * SEGMENT_BYTES + length.ok_or_else(|| describe_inconsistent_listing(&self.get_path(segment)))?)
     }
 }
 

@@ -286,6 +286,16 @@ impl Volume {
         true
     }
 
+    /// Schedules a rebuild of the index if a write has met a segment file whose records the opening did not read.
+    pub fn convert_write_error(&self, error: std::io::Error) -> StoreError {
+        if error.kind() != std::io::ErrorKind::AlreadyExists {
+            return error.into();
+        }
+        let error = StoreError::from_index_damage("a segment file has appeared since the start");
+        self.report_index_damage(&error);
+        error
+    }
+
     /// Schedules a rebuild of the index if `error` shows that it is damaged.
     pub fn report_index_damage(&self, error: &StoreError) {
         if error.is_index_damage() && self.directory.mark_index_damaged() {

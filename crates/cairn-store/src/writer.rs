@@ -75,7 +75,7 @@ impl RangeWriter {
         let volume = self.store.volume();
         let result = volume.records.segments.write_at(extent.location.get_payload_address(offset), bytes);
         extent.count_written_bytes(bytes.len() as u64);
-        result.map_err(StoreError::from).inspect_err(|error| {
+        result.map_err(|error| volume.convert_write_error(error)).inspect_err(|error| {
             if error.is_storage_full() {
                 let used_bytes = self.store.get_used_bytes();
                 volume.capacity.record_failed_write(used_bytes - get_allocated_bytes(extent.location.size_bytes));
@@ -96,7 +96,8 @@ impl RangeWriter {
     fn submit_range(self, envelope: Envelope, hashes: ChunkHashes, class: StorageClass, callback: impl WriteCallback) {
         if let Some(extent) = &self.extent {
             let head = RecordHead { location: extent.location, class, envelope: envelope.clone(), hashes };
-            let write_head = |()| Ok(self.store.volume().records.write_head(&head)?);
+            let volume = self.store.volume();
+            let write_head = |()| volume.records.write_head(&head).map_err(|error| volume.convert_write_error(error));
             if let Err(error) = extent.check_writable().and_then(write_head) {
                 return self.report_failure(error, callback);
             }

@@ -13,7 +13,7 @@ use super::page_checksum::{PAGE_BYTES, PageState, seal_page, unseal_page};
 use super::vfs::{register_vfs, reserve_trailers};
 use super::{INDEX_FILE, LOG_FILE, SHARED_MEMORY_FILE};
 use crate::directory::{remove_if_present, sync_directory};
-use crate::error::{Result, StoreError, ignore_not_found, is_media_error};
+use crate::error::{Result, StoreError, ignore_unlisted_file, is_media_error};
 use crate::upgrade::measure_available_bytes;
 
 const CONVERTED_FILE: &str = "index.sqlite.new";
@@ -49,9 +49,11 @@ impl IndexFile {
     /// Reads the first page to find whether pages have checksums. No connection of this process may be open.
     pub fn detect_format(directory: &Path) -> Result<Self> {
         let mut page = [0; PAGE_BYTES];
-        let is_read = match File::open(directory.join(INDEX_FILE)).and_then(|file| file.read_exact_at(&mut page, 0)) {
-            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => false,
-            result => result.map(|()| true).map_err(convert_read_error)?,
+        let path = directory.join(INDEX_FILE);
+        let is_read = match ignore_unlisted_file(&path, File::open(&path).and_then(|it| it.read_exact_at(&mut page, 0)))
+        {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => false,
+            result => result.map_err(convert_read_error)?.is_some(),
         };
         let is_unsealed = is_read && page[TRAILER_LENGTH_OFFSET] == 0 && unseal_page(&mut page) == PageState::Damaged;
         Ok(Self { directory: directory.into(), has_checksums: !is_unsealed })
@@ -80,7 +82,8 @@ impl IndexFile {
 
     /// Returns whether the file is missing or has no bytes.
     pub fn is_empty(&self) -> Result<bool> {
-        let metadata = ignore_not_found(self.directory.join(INDEX_FILE).metadata()).map_err(convert_read_error)?;
+        let path = self.directory.join(INDEX_FILE);
+        let metadata = ignore_unlisted_file(&path, path.metadata()).map_err(convert_read_error)?;
         Ok(metadata.is_none_or(|metadata| metadata.len() == 0))
     }
 

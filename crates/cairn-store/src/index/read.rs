@@ -4,14 +4,17 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cairn_model::alias::{AliasSet, SEQUENCE_LIMIT, StreamId};
+use cairn_model::alias::{AliasSet, EncodedAliasSet, SEQUENCE_LIMIT, StreamId};
 use cairn_model::sequence_set::SequenceSet;
 use parking_lot::Mutex;
-use rusqlite::Connection;
+use prost::Message as _;
+use rusqlite::{Connection, OptionalExtension};
 
 use super::file::IndexFile;
 use crate::error::{Result, StoreError};
 
+/// The store's own entry. The keys of the state machine's start with a letter.
+pub const UNMARKED_ENTRY_KEY: &[u8] = b"\0unmarked";
 /// Each connection takes two file descriptors, and has its own page cache.
 const MAX_CONNECTION_COUNT: usize = 8;
 const MAX_CACHE_BYTES: u64 = 2 << 20;
@@ -93,7 +96,15 @@ pub fn select_alias_set(connection: &Connection, sql: &str, parameters: impl rus
 
 /// Returns all entries, sorted by key.
 pub fn read_entries(connection: &Connection) -> Result<Vec<(Bytes, Bytes)>> {
-    let mut statement = connection.prepare("SELECT key, value FROM entries ORDER BY key")?;
+    let mut statement = connection.prepare("SELECT key, value FROM entries WHERE key != ? ORDER BY key")?;
     let decode = |row: &rusqlite::Row| Ok((row.get::<_, Vec<u8>>(0)?.into(), row.get::<_, Vec<u8>>(1)?.into()));
-    statement.query_and_then([], decode)?.collect()
+    statement.query_and_then([UNMARKED_ENTRY_KEY], decode)?.collect()
+}
+
+/// See [`crate::committer::Committer::unmarked`].
+pub fn read_unmarked_aliases(connection: &Connection) -> Result<AliasSet> {
+    let sql = "SELECT value FROM entries WHERE key = ?";
+    let value: Option<Vec<u8>> = connection.query_row(sql, [UNMARKED_ENTRY_KEY], |row| row.get(0)).optional()?;
+    let encoded = EncodedAliasSet::decode(&value.unwrap_or_default()[..]).map_err(StoreError::from_index_damage)?;
+    encoded.to_set().map_err(StoreError::from_index_damage)
 }

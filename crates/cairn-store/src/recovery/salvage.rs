@@ -19,15 +19,17 @@ use rusqlite::Connection;
 
 use super::probe::find_rows_beyond_files;
 use crate::directory::{
-    DAMAGED_GENERATION, Directory, read_generation, remove_if_present, sync_directory, write_file_atomically,
+    DAMAGED_GENERATION, Directory, read_generation, read_segment_count, remove_if_present, sync_directory,
+    write_file_atomically,
 };
-use crate::error::{Result, StoreError, ignore_not_found, is_media_error};
+use crate::error::{Result, StoreError, ignore_unlisted_file, is_media_error};
 use crate::index::damage::{DamagedRange, insert_damaged_range, insert_loss, read_damaged_ranges, read_losses};
 use crate::index::file::IndexFile;
 use crate::index::read::{read_alias_set, read_entries};
 use crate::index::row::find_row;
 use crate::index::write::IndexChange;
 use crate::record::Records;
+use crate::segments::SEGMENT_BYTES;
 
 const SALVAGE_FILE: &str = "rebuild";
 /// Empty. Its modification time is that of the first of the consecutive openings that could not read the index.
@@ -105,10 +107,14 @@ pub struct Salvage {
     custody: Option<EncodedAliasSet>,
     #[prost(message, repeated, tag = "4")]
     absent_ranges: Vec<AbsentRange>,
+    /// The payloads in missing or truncated files. A missing file counts as one if its rows are unknown.
+    #[prost(uint64, tag = "5")]
+    pub missing_count: u64,
 }
 
 pub fn is_rebuild_unfinished(directory: &Path) -> io::Result<bool> {
-    directory.join(SALVAGE_FILE).try_exists()
+    let path = directory.join(SALVAGE_FILE);
+    Ok(ignore_unlisted_file(&path, path.metadata())?.is_some())
 }
 
 /// Removes the files of a rebuild, after an opening that has succeeded.
@@ -145,7 +151,7 @@ impl Salvage {
     /// Returns the salvage of an unfinished rebuild, or else takes it from `index_file` and makes it durable.
     pub fn prepare(directory: &Directory, index_file: &IndexFile, records: &Records, is_forced: bool) -> Result<Self> {
         let path = directory.path.join(SALVAGE_FILE);
-        match ignore_not_found(fs::read(&path)) {
+        match ignore_unlisted_file(&path, fs::read(&path)) {
             Err(error) if is_media_error(&error) => {
                 check_read_timeout(&directory.path, is_forced, &format!("cannot read {SALVAGE_FILE}: {error}"))?;
             }
@@ -167,8 +173,9 @@ impl Salvage {
         {
             salvage.custody = read_alias_set(connection, "custody").ok().map(|custody| custody.to_encoded());
         }
-        if let Ok(connection) = &connection {
-            salvage.absent_ranges = list_absent_ranges(connection, records)?.into_iter().map(Into::into).collect();
+        match connection.as_ref().map_err(Clone::clone).and_then(|it| salvage.add_absent_records(it, records)) {
+            Err(error) if error.is_index_damage() => salvage.add_missing_segments(&directory.path, records)?,
+            result => result?,
         }
         if connection.as_ref().is_ok_and(|connection| has_lost_commits(connection, &directory.path)) {
             tracing::error!("the latest control records are lost");
@@ -193,6 +200,38 @@ impl Salvage {
         let body = salvage.encode_to_vec();
         write_file_atomically(&path, &[blake3::hash(&body).as_bytes(), &body[..]].concat())?;
         Ok(salvage)
+    }
+
+    /// Adds the absent ranges that a start has recorded, or would record.
+    fn add_absent_records(&mut self, connection: &Connection, records: &Records) -> Result<()> {
+        let recorded = read_damaged_ranges(connection);
+        for range in recorded.iter().flatten() {
+            if records.is_range_absent(&range.addresses)? {
+                self.absent_ranges.push(range.clone().into());
+            }
+        }
+        let rows = find_rows_beyond_files(connection, records)?;
+        let custody = read_alias_set(connection, "custody").ok();
+        let may_be_custody = |alias| custody.as_ref().is_none_or(|custody| custody.contains(alias));
+        for row in rows.iter().filter(|row| row.is_whole() && may_be_custody(row.location.alias)) {
+            let range = DamagedRange { addresses: records.get_range(&row.location), alias: Some(row.location.alias) };
+            self.absent_ranges.push(range.into());
+        }
+        self.missing_count = AliasSet::from_iter(rows.iter().map(|row| row.location.alias)).len();
+        recorded.map(drop)
+    }
+
+    /// For an index that cannot tell which records the missing files had.
+    fn add_missing_segments(&mut self, directory: &Path, records: &Records) -> Result<()> {
+        for segment in 0..read_segment_count(directory).max(records.segments.get_segment_count()) {
+            if !records.segments.is_writable(segment) {
+                tracing::error!(segment, "the file of a segment is missing");
+                let addresses = segment * SEGMENT_BYTES..(segment + 1) * SEGMENT_BYTES;
+                self.absent_ranges.push(DamagedRange { addresses, alias: None }.into());
+                self.missing_count += 1;
+            }
+        }
+        Ok(())
     }
 
     fn decode_file(bytes: &[u8]) -> Option<Self> {
@@ -236,28 +275,6 @@ fn list_sole_copies(connection: &Connection, records: &Records) -> Vec<SoleCopy>
         }
     }
     copies
-}
-
-/// Returns the absent ranges that a start has recorded, or would record. Skips the tables that are damaged.
-fn list_absent_ranges(connection: &Connection, records: &Records) -> Result<Vec<DamagedRange>> {
-    let mut ranges = Vec::new();
-    for range in read_damaged_ranges(connection).unwrap_or_default() {
-        if !records.list_short_segments(&range.addresses)?.is_empty() {
-            ranges.push(range);
-        }
-    }
-    let rows = match find_rows_beyond_files(connection, records) {
-        Err(error) if error.is_index_damage() => Vec::new(),
-        result => result?,
-    };
-    if !rows.is_empty() {
-        let custody = read_alias_set(connection, "custody").ok();
-        let may_be_custody = |alias| custody.as_ref().is_none_or(|custody| custody.contains(alias));
-        for row in rows.iter().filter(|row| row.is_whole() && may_be_custody(row.location.alias)) {
-            ranges.push(DamagedRange { addresses: records.get_range(&row.location), alias: Some(row.location.alias) });
-        }
-    }
-    Ok(ranges)
 }
 
 fn has_lost_commits(connection: &Connection, directory: &Path) -> bool {

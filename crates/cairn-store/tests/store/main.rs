@@ -1,5 +1,6 @@
 //! The store through its public interface, on a real file system.
 
+mod absent_files;
 mod area_scans;
 mod crashes;
 mod damage;

@@ -100,6 +100,17 @@ fn the_directory_of_another_fleet_is_refused() {
     check_samples(&disk.open_store(), 0..4);
 }
 
+#[test]
+fn a_station_or_satellite_refuses_the_records_of_another_fleet_without_an_index() {
+    for node in [STATION, SATELLITE] {
+        let mut disk = fill_disk(node);
+        delete_index(&disk);
+        disk.config.owner_fleet = Some(OwnerFleet { hash: blake3::hash(b"other"), signer: Arc::new(OtherFleetSigner) });
+        assert!(Store::open(&disk.config).err().expect("a refusal").to_string().contains("another fleet"));
+        check_samples(&join_fleet(disk).open_store(), 0..4);
+    }
+}
+
 /// Leaves the records of `disk` only in the quarantine, as release 0.3.0 did under a wrong nonce.
 fn quarantine_all_records(disk: &Disk, is_index_lost: bool) {
     copy_bundle_identity(disk);

@@ -89,6 +89,22 @@ fn a_rebuild_keeps_custody_whose_mark_could_not_be_written() {
 }
 
 #[test]
+fn a_custody_mark_that_failed_until_a_stop_is_written_after_the_next_start() {
+    let mut disk = Disk::new(ROBOT);
+    receive_sample(&disk.open_store(), &create_sample(0)).unwrap();
+    disk.config.fault_injector = Arc::new(move |step| match step {
+        DurableStep::WriteSegment => Err(io::Error::other("injected")),
+        _ => Ok(()),
+    });
+    let transaction = Transaction { to_custody: create_set([0]), ..Transaction::default() };
+    commit_transaction(&disk.open_store(), transaction).unwrap();
+    disk.config.fault_injector = Arc::new(|_| Ok(()));
+    assert_eq!(disk.restore_store().1.entries, []);
+    delete_index(&disk);
+    assert_eq!(disk.restore_store().1.custody, create_set([0]));
+}
+
+#[test]
 fn a_custody_mark_that_failed_is_written_by_the_next_group() {
     let (mut disk, is_failing) = (Disk::new(ROBOT), Arc::new(AtomicBool::new(false)));
     let flag = is_failing.clone();

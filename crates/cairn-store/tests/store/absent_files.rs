@@ -1,0 +1,126 @@
+//! A file that the file system reports as absent may exist: a store writes over no bytes that it has not read.
+
+use std::fs;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
+
+use cairn_store::{Notice, Store, repair_directory};
+
+use crate::recovery::*;
+use crate::support::*;
+
+#[test]
+fn no_false_enoent_of_a_segment_during_a_rebuild_costs_a_record() {
+    for (node, has_index) in [(ROBOT, true), (ROBOT, false), (STATION, true), (STATION, false)] {
+        let original = fill_disk(node);
+        if has_index {
+            mark_index_damaged(&original)
+        } else {
+            delete_index(&original)
+        }
+        for failed_index in 0.. {
+            let (mut disk, lookup_count) = (Disk::new(node), Arc::new(AtomicUsize::new(0)));
+            copy_directory(original.path(), disk.path());
+            let counter = lookup_count.clone();
+            disk.config.read_fault_injector = Some(Arc::new(move |range| {
+                let is_failing = range == (0..0) && counter.fetch_add(1, Ordering::SeqCst) == failed_index;
+                if is_failing { Err(std::io::ErrorKind::NotFound.into()) } else { Ok(()) }
+            }));
+            match Store::open(&disk.config) {
+                Ok((store, _)) => drop(put_sample(&store, &create_sample(9)).unwrap()),
+                Err(error) => assert!(error.to_string().contains("segments/00000000"), "{error}"),
+            }
+            disk.config.read_fault_injector = None;
+            let (store, state) = disk.restore_store();
+            let context = format!("{node:?}, has_index: {has_index}, lookup {failed_index}");
+            assert!(create_set(0..4).difference(&state.custody).is_empty(), "{context}: {:?}", state.custody);
+            check_samples(&store, 0..4);
+            if lookup_count.load(Ordering::SeqCst) <= failed_index {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_segment_that_appears_after_the_start_is_not_overwritten_and_is_indexed_by_the_next_start() {
+    for node in [ROBOT, STATION] {
+        let (original, disk) = (fill_disk(node), Disk::new(node));
+        for name in ["store.json", "store.copy.json"] {
+            fs::copy(original.path().join(name), disk.path().join(name)).unwrap();
+        }
+        let store = disk.open_store();
+        fs::copy(original.path().join(SEGMENT), disk.path().join(SEGMENT)).unwrap();
+        put_sample(&store, &create_sample(9)).expect_err("the put overwrote a record");
+        assert_eq!(disk.notices.try_recv(), Ok(Notice::IndexDamaged));
+        drop(store);
+        let store = disk.open_store();
+        put_sample(&store, &create_sample(4)).unwrap();
+        check_samples(&store, 0..5);
+    }
+}
+
+#[test]
+fn a_segment_that_is_missing_with_the_index_is_counted_and_can_be_restored_after_later_writes() {
+    for node in [ROBOT, SATELLITE, STATION] {
+        let disk = fill_disk(node);
+        let (path, moved_path) = (disk.path().join(SEGMENT), disk.path().join("moved"));
+        fs::rename(&path, &moved_path).unwrap();
+        delete_index(&disk);
+        for sequence in 4..6 {
+            let store = disk.open_store();
+            assert_eq!(store.get_missing_record_count(), 1, "{node:?}");
+            put_sample(&store, &create_sample(sequence)).unwrap();
+        }
+        repair_directory(&disk.config, true).unwrap();
+        assert!(!path.exists(), "{node:?}");
+        fs::rename(&moved_path, &path).unwrap();
+        let store = disk.open_store();
+        check_samples(&store, 0..6);
+        assert_eq!(store.read_damage_report().unwrap().retained_bytes, 0);
+    }
+}
+
+#[test]
+fn a_rebuild_counts_the_rows_of_a_missing_segment() {
+    let disk = fill_disk(STATION);
+    fs::remove_file(disk.path().join(SEGMENT)).unwrap();
+    mark_index_damaged(&disk);
+    assert_eq!(disk.open_store().get_missing_record_count(), 4);
+}
+
+#[test]
+fn an_index_that_the_directory_lists_and_a_lookup_does_not_find_is_not_replaced() {
+    let disk = fill_disk(ROBOT);
+    let (path, moved_path) = (disk.path().join("index.sqlite"), disk.path().join("moved"));
+    fs::rename(&path, &moved_path).unwrap();
+    std::os::unix::fs::symlink("unmounted/index.sqlite", &path).unwrap();
+    let message = Store::open(&disk.config).err().expect("a refusal").to_string();
+    assert!(message.contains("index.sqlite"), "{message}");
+    fs::rename(&moved_path, &path).unwrap();
+    assert_eq!(disk.restore_store().1.entries, [("key".into(), "value".into())]);
+}
+
+#[test]
+fn one_wrong_read_frees_no_copy_when_the_quarantine_is_full() {
+    let mut disk = Disk::with_quota(STATION, 8 << 20);
+    receive_sample(&disk.open_store(), &create_sample(0)).unwrap();
+    fs::create_dir(disk.path().join("quarantine")).unwrap();
+    fs::write(disk.path().join("quarantine/filler"), vec![1; 1 << 20]).unwrap();
+    let (path, address) = (disk.path().join(SEGMENT), locate_record(&disk, 0).1);
+    // The byte is wrong from the first read of its chunk until the next read.
+    let (is_wrong, (sender, triggers)) = (AtomicBool::new(false), mpsc::channel());
+    let triggers = parking_lot::Mutex::new(triggers);
+    disk.config.read_fault_injector = Some(Arc::new(move |range| {
+        let must_be_wrong = range.contains(&address) && triggers.lock().try_recv().is_ok();
+        if is_wrong.swap(must_be_wrong, Ordering::SeqCst) != must_be_wrong {
+            invert_byte(&path, address);
+        }
+        Ok(())
+    }));
+    let store = disk.open_store();
+    sender.send(()).unwrap();
+    check_sample(&store, &create_sample(0)).unwrap_err();
+    store.retry_retained_records().unwrap();
+    check_samples(&store, 0..1);
+}
