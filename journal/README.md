@@ -140,7 +140,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Ground outside a searched view looked clear](dashboard-unsearched-ground-looks-clear.md)
 - [A station awaited a payload, and did not name its holder](dead-holder-is-not-named.md)
 - [A dialer closed a slow link whose confirmation was on its way](dialer-drops-slow-handshake.md)
-- [A distant correction left no mark (open for scans)](distant-correction-leaves-no-mark.md)
+- [A distant correction left no mark](distant-correction-leaves-no-mark.md)
 - [Intact packed copies that were never used again](dropped-packs.md)
 - [An intent for a named area left out the hazards at its edge](edge-of-named-area-is-not-served.md)
 - [Equal values hid the newest scan](equal-values-hide-newest-scan.md)

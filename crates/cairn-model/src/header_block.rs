@@ -150,6 +150,12 @@ impl HeaderBlock {
         self.zone_bits.iter().fold((0, 0), |(all, shared), (_, bits)| (all | bits, shared | all & bits)).1
     }
 
+    /// Returns the corrections that are in [`Zone::GLOBAL`] beside their own zones: those of distant scans.
+    pub fn select_global_bits(&self) -> u64 {
+        let global = self.zone_bits.iter().find(|(zone, _)| *zone == Zone::GLOBAL);
+        global.map_or(0, |(_, bits)| bits & self.select_shared_bits())
+    }
+
     /// Lists the members in `bits` under `kind`, and under no other.
     pub fn set_kind(&mut self, bits: u64, kind: KindId) {
         self.kind_bits.iter_mut().for_each(|kind_bits| *kind_bits &= !bits);

@@ -73,6 +73,9 @@ pub struct CompactBlock {
     /// Parts whose rows are summaries.
     #[prost(message, repeated, tag = "5")]
     pub summary_parts: Vec<Part>,
+    /// See [`crate::header_block::HeaderBlock::select_global_bits`]. Release 0.3.0 ignores it.
+    #[prost(fixed64, tag = "6")]
+    pub global_bits: u64,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

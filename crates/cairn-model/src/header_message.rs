@@ -115,6 +115,10 @@ pub struct HeaderRequest {
     /// See [`crate::completeness::hash_kind_names`]. Releases up to 0.3.0 send none.
     #[prost(fixed32, repeated, tag = "20")]
     pub kind_hashes: Vec<u32>,
+    /// From a satellite: its members with [`crate::header_block::HeaderBlock::select_global_bits`]. It needs the other
+    /// such members again, even if `aliases` has them. Releases up to 0.3.0 send none.
+    #[prost(message, optional, tag = "21")]
+    pub global_aliases: Option<EncodedAliasSet>,
 }
 
 /// The requester's table is full, and has no space for the blocks of `source` whose latest capture is at or before these

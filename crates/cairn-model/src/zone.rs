@@ -13,6 +13,7 @@
 //! that tile or to a neighbour of it. [`list_zones_of_tiles`] returns those, less the fine ones that are too far away.
 //!
 //! A table also lists a correction in the zone of each predecessor that its own zone does not [contain](Zone::contains).
+//! If the predecessor has no header and is not [near](is_correction_near), that is [`Zone::GLOBAL`].
 
 use std::cell::LazyCell;
 
@@ -20,7 +21,7 @@ use h3o::{CellIndex, LatLng};
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
-use crate::grid::{Coverage, EARTH_RADIUS_M, Position, Resolution, Tile};
+use crate::grid::{Coverage, EARTH_RADIUS_M, Position, Resolution, Tile, get_max_radius_m};
 
 const MAX_FINE_RESOLUTION: u8 = 6;
 /// A tile is three resolutions above its cells, and a fine zone is at least one above a tile.
@@ -33,6 +34,9 @@ const COARSE_STEP: u8 = 3;
 const MAX_EXTENT_IN_EDGES: f64 = 0.25;
 /// The centres of the cells in ring `k` around a cell are at least this many edges, times `k`, from its centre.
 const RING_SPACING_IN_EDGES: f64 = 1.5;
+
+/// The tiles within this many average edges of a position are in its zone or a neighbour, also where zones are smallest.
+const NEIGHBOUR_REACH_IN_EDGES: f64 = 0.4;
 
 /// An H3 cell index, or [`Self::GLOBAL`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -83,6 +87,13 @@ impl Zone {
     pub fn for_tile(tile: Tile, resolution: Resolution) -> Option<Self> {
         find_ancestor(tile, list_levels(resolution)[0]).map(|cell| Self(cell.into()))
     }
+}
+
+/// Returns whether the zone of a correction at `position` is among those of each tile that any footprint around
+/// `predecessor` touches. That holds for about 17 km at resolution 10.
+pub fn is_correction_near(position: Position, predecessor: Position, resolution: Resolution) -> bool {
+    position.to_lat_lng().distance_m(predecessor.to_lat_lng()) + get_max_radius_m(resolution)
+        <= NEIGHBOUR_REACH_IN_EDGES * list_levels(resolution)[1].edge_length_m()
 }
 
 /// Returns the resolutions of the fine and the coarse zones.
@@ -209,6 +220,25 @@ mod tests {
             let tile = Cell::from_position(touched, resolution).split().0;
             let zone = Zone::for_header(Position::from_degrees(lat, lon).unwrap(), extent_m, resolution);
             prop_assert!(list_zones_of_tiles(&[tile], resolution).contains(&zone));
+        }
+
+        #[test]
+        fn the_zones_of_a_scan_include_that_of_a_correction_that_is_near(
+            lat in -89.0..89.0,
+            lon in -180.0..180.0,
+            bearing in 0.0..360.0,
+            resolution in 0..=15_u8,
+            distance_share in 0.0..0.5,
+        ) {
+            let resolution = Resolution::try_from(resolution).unwrap();
+            let distance_m = distance_share * list_levels(resolution)[1].edge_length_m();
+            let [position, predecessor, touched] = [0.0, distance_m, distance_m + get_max_radius_m(resolution)].map(|distance_m| {
+                let point = Haversine.destination(Point::new(lon, lat), bearing, distance_m);
+                Position::from_coord(point.0)
+            });
+            let zones = list_zones_of_tiles(&[Cell::from_position(touched, resolution).split().0], resolution);
+            let is_requested = zones.contains(&Zone::for_correction(position, 0.0, resolution));
+            prop_assert!(is_requested || !is_correction_near(position, predecessor, resolution));
         }
     }
 }

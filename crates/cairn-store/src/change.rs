@@ -91,8 +91,11 @@ impl Group<'_, '_> {
         match change {
             Change::Write(write) => self.apply_write(write),
             Change::Transaction(transaction) => self.apply_transaction(transaction),
-            Change::Headers(change) => apply_header_change(self.index, change, &self.volume.removals)
-                .map(|header_blocks| Ok(Outcome { header_blocks, ..Outcome::default() })),
+            Change::Headers(change) => {
+                let resolution = self.volume.get_fleet().model.resolution;
+                let header_blocks = apply_header_change(self.index, change, &self.volume.removals, resolution)?;
+                Ok(Ok(Outcome { header_blocks, ..Outcome::default() }))
+            }
             Change::Quarantine { row, is_corrupt } => self.apply_quarantine(row, *is_corrupt),
             Change::Restoration(head) => self.apply_restoration(head),
             Change::Packs(change) => change(self).map(|()| Ok(Outcome::default())),

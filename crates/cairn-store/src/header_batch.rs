@@ -31,6 +31,7 @@ fn read_compact_block(connection: &Connection, word: AliasWord, fleet: &Fleet) -
         read_bits |= group_bits;
         block.groups.extend((group_bits != 0).then_some(group));
     }
+    block.global_bits = stored.select_global_bits() & (word.bits | read_bits);
     let mut envelopes = Vec::new();
     for alias in key.to_word(word.bits & !read_bits & !stored.summary_bits).iter() {
         envelopes.extend(find_signed_envelope(connection, alias)?);

@@ -66,6 +66,15 @@ impl Insertion<'_> {
         }
     }
 
+    /// Adds the received headers of the block `key`. `global_bits` counts only for corrections.
+    fn add_received_headers(&mut self, key: BlockKey, envelopes: &[Envelope], global_bits: u64) {
+        envelopes.iter().for_each(|envelope| self.add_header(envelope));
+        let corrections = envelopes.iter().filter(|envelope| !envelope.header().metadata.supersedes.is_empty());
+        if let Some(block) = self.blocks.get_mut(&key) {
+            block.global_bits |= global_bits & collect_bits(corrections.map(Envelope::alias));
+        }
+    }
+
     fn receive_envelopes(&mut self, content: Bytes) {
         for bytes in split_envelopes(content) {
             let verify_envelope = |envelope: Envelope| envelope.verify(self.fleet, self.signer).map(|()| envelope);
@@ -80,12 +89,12 @@ impl Insertion<'_> {
             let Some(key) = self.check_result(block.get_key()) else { continue };
             for group in block.groups {
                 let envelopes = self.check_result(group.verify_headers(key, fleet, signer)).unwrap_or_default();
-                envelopes.iter().for_each(|envelope| self.add_header(envelope));
+                self.add_received_headers(key, &envelopes, block.global_bits);
                 self.add_group(key, group, collect_bits(envelopes.iter().map(Envelope::alias)));
             }
             for part in &block.signed_parts {
                 let envelopes = self.check_result(part.verify_headers(key, fleet, signer)).unwrap_or_default();
-                envelopes.iter().for_each(|envelope| self.add_header(envelope));
+                self.add_received_headers(key, &envelopes, block.global_bits);
             }
             for part in &block.summary_parts {
                 let summaries: Option<Vec<_>> =

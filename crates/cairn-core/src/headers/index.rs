@@ -141,8 +141,8 @@ impl HeaderIndex {
         starts.into_iter().map(|(stream, start)| (stream, start..start + SPAN_LENGTH)).collect()
     }
 
-    /// Sets the block `key` to `content`, which has all of its earlier members. Returns the members that are new, or
-    /// whose header has replaced a summary.
+    /// Sets the block `key` to `content`, which has all of its earlier members. Returns the members that are new,
+    /// whose header has replaced a summary, or that have entered the global zone.
     pub fn insert_block(&mut self, key: BlockKey, content: Arc<HeaderBlock>, retained_from: Timestamp) -> u64 {
         let sufficient_bits = self.get_sufficient_bits(&content);
         let stream = self.streams.entry(key.stream).or_default();
@@ -170,6 +170,14 @@ impl HeaderIndex {
         }
         (block.content.get_member_bits() & !previous.get_member_bits())
             | (previous.summary_bits & !block.content.summary_bits)
+            | (block.content.select_global_bits() & !previous.select_global_bits())
+    }
+
+    /// Returns the members with [`HeaderBlock::select_global_bits`].
+    pub fn collect_global_aliases(&self) -> AliasSet {
+        let spans = self.list_spans(&[Zone::GLOBAL]).into_iter();
+        let blocks = spans.flat_map(|(stream, span)| self.iter_range(stream, span));
+        blocks.flat_map(|(key, block)| key.to_word(block.content.select_global_bits()).iter()).collect()
     }
 
     /// Returns whether the block `key` has a member in `zone`.

@@ -219,6 +219,8 @@ impl HeaderLink {
             max_bytes: Some(budget_bytes.min(space_bytes)).filter(|bytes| *bytes < u64::MAX),
             retraction_digest: rules.compute_retraction_digest(),
             kind_hashes: rules.kind_hashes().to_vec(),
+            global_aliases: (self.settings.role == Role::Satellite && can_continue)
+                .then(|| table.index().collect_global_aliases().to_encoded()),
             ..describe_request(table, &self.get_requested_scope(table), retention_start, self.peer_encoding, now)
         };
         let parts = split_request(request, aliases).into_iter();
@@ -260,6 +262,7 @@ impl HeaderLink {
         }
         let request = PeerRequest {
             aliases: if part.lists_needed { PeerAliases::Needed(aliases) } else { PeerAliases::Known(aliases) },
+            global_aliases: part.global_aliases.as_ref().map(EncodedAliasSet::to_set).transpose()?,
             scope: decode_scope(&part, peer_role),
             limits: decode_limits(&part, role == Role::Robot || peer_role == Role::Robot, rules, now),
             distinct_kinds: peer_kinds,

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cairn_model::Timestamp;
-use cairn_model::alias::{AliasSet, SEQUENCE_LIMIT, StreamId};
+use cairn_model::alias::{Alias, AliasSet, SEQUENCE_LIMIT, StreamId};
 use cairn_model::fleet::NodeId;
 use cairn_model::header_block::{BlockKey, HeaderBlock};
 use cairn_model::header_message::{AliasWord, BatchEncoding};
@@ -63,6 +63,8 @@ impl AgeLimits {
 /// A decoded request.
 pub struct PeerRequest {
     pub aliases: PeerAliases,
+    /// See [`cairn_model::header_message::HeaderRequest::global_aliases`]. The queue adds what it takes for lacking.
+    pub global_aliases: Option<AliasSet>,
     pub scope: Scope,
     pub limits: AgeLimits,
     /// The kinds that are distinct in the peer's manifest. It has no use for their summaries.
@@ -137,6 +139,9 @@ impl HeaderQueue {
     }
 
     fn add_lacking(&mut self, index: &HeaderIndex, lists_skipped: bool) {
+        if self.request.global_aliases.is_some() {
+            index.collect_global_aliases().iter().for_each(|alias| self.require_global_alias(alias));
+        }
         let lacking = match &self.request.aliases {
             PeerAliases::Needed(needed) => needed.clone(),
             PeerAliases::Known(known) => {
@@ -156,6 +161,13 @@ impl HeaderQueue {
             lacking.iter_streams().flat_map(|(stream, set)| set.list_runs().into_iter().map(move |run| (stream, run)));
         for (key, block) in list_blocks(index, ranges.collect()) {
             self.add_block(key, &block.content, lacking.get_word(key.stream, key.index), lists_skipped);
+        }
+    }
+
+    /// Takes `alias`, which this node lists in the global zone, for lacking if the peer does not list it there.
+    fn require_global_alias(&mut self, alias: Alias) {
+        if self.request.global_aliases.as_mut().is_some_and(|aliases| aliases.insert(alias)) {
+            self.set_known_bits(BlockKey::from_alias(alias), AliasWord::from_alias(alias).bits, false);
         }
     }
 
@@ -191,6 +203,8 @@ impl HeaderQueue {
             if zone.is_none_or(|zone| self.request.scope.get_priority(zone) != Priority::Unrequested)
                 && let Some(block) = index.get_block(key)
             {
+                let global_word = key.to_word(word.bits & block.content.select_global_bits());
+                global_word.iter().for_each(|alias| self.require_global_alias(alias));
                 self.add_block(key, &block.content, word.bits & self.select_unknown_bits(key), true);
             }
         }

@@ -673,7 +673,9 @@ impl HeaderTable {
             LocalWrite::Update { deletions, copied } => {
                 self.copies.set_stored_copied(copied);
                 // A batch that was written before this update may have brought deleted blocks back into the index.
-                return TableChange::from_invalidation(self.remove_from_index(&deletions, rules));
+                let has_deletions = self.remove_from_index(&deletions, rules);
+                let change = self.insert_blocks(written.blocks, rules, now);
+                return TableChange { invalidates_requests: change.invalidates_requests || has_deletions, ..change };
             }
             LocalWrite::CopyPayloads { copy } => {
                 self.record_omission(KindSet(written.omitted_kinds), written.omitted_until);

@@ -13,7 +13,6 @@ use cairn_model::zone::{Zone, list_zones_of_tiles};
 use prost::Message;
 use rusqlite::{Connection, Params};
 
-use super::corrections::decode_prefixes;
 use crate::area_scan::MAX_STEPPED_ROW_COUNT;
 use crate::error::{Result, StoreError};
 
@@ -66,6 +65,8 @@ pub struct BlockInsertion {
     /// Each with the members of its present parts.
     pub groups: Vec<(u64, Group)>,
     pub summaries: Vec<(HeaderEntry, Summary)>,
+    /// See [`CompactBlock::global_bits`].
+    pub global_bits: u64,
 }
 
 fn to_columns(key: BlockKey) -> (i64, u32) {
@@ -86,7 +87,7 @@ pub fn find_block(connection: &Connection, key: BlockKey) -> Result<Option<Heade
     Ok(select_messages(connection, sql, to_columns(key))?.first().map(BlockRow::to_block))
 }
 
-fn write_block(connection: &Connection, key: BlockKey, block: &HeaderBlock) -> Result<()> {
+pub fn write_block(connection: &Connection, key: BlockKey, block: &HeaderBlock) -> Result<()> {
     let ((stream, index), content) = (to_columns(key), BlockRow::from_block(block).encode_to_vec());
     connection
         .prepare_cached("INSERT OR REPLACE INTO header_blocks VALUES (?, ?, ?)")?
@@ -171,6 +172,9 @@ pub fn insert_block(
     let (stream, index) = to_columns(key);
     let mut block = find_block(connection, key)?.unwrap_or_default();
     insertion.headers.iter().for_each(|entry| _ = block.insert_entry(entry));
+    if insertion.global_bits != 0 {
+        block.add_to_zone(insertion.global_bits & block.get_header_bits(), Zone::GLOBAL);
+    }
     for (bits, group) in &insertion.groups {
         // An origin may sign the same headers again after a crash. Keeping only groups that add a member bounds them.
         let mut statement =
@@ -199,62 +203,6 @@ pub fn insert_block(
     }
     write_block(connection, key, &block)?;
     Ok(block)
-}
-
-/// The header of a correction, as its stream, sequence number and zone, and the zone of a header that it corrects.
-type ZonePair = (i64, u32, i64, i64);
-
-/// Returns the pairs whose correction has arrived after `arrived_after`.
-fn list_pairs_by_successor(connection: &Connection, arrived_after: i64) -> Result<Vec<ZonePair>> {
-    let mut successors_statement = connection.prepare_cached(
-        "SELECT headers.stream, headers.sequence, zone, predecessors FROM successors CROSS JOIN headers USING (arrival)
-         WHERE successors.arrival > ?",
-    )?;
-    let mut zones_statement = connection.prepare_cached("SELECT zone FROM headers WHERE id_prefix = ?")?;
-    let mut pairs = Vec::new();
-    for row in successors_statement.query_map([arrived_after], |row| <(i64, u32, i64, Vec<u8>)>::try_from(row))? {
-        let (stream, sequence, own_zone, predecessors) = row?;
-        for prefix in decode_prefixes(&predecessors) {
-            for zone in zones_statement.query_map([prefix.cast_signed()], |row| row.get(0))? {
-                pairs.push((stream, sequence, own_zone, zone?));
-            }
-        }
-    }
-    Ok(pairs)
-}
-
-/// Returns the pairs whose corrected header has arrived after `arrived_after`.
-fn list_pairs_by_predecessor(connection: &Connection, arrived_after: i64) -> Result<Vec<ZonePair>> {
-    let mut statement = connection.prepare_cached(
-        "SELECT own.stream, own.sequence, own.zone, corrected.zone FROM headers corrected
-             CROSS JOIN corrections ON predecessor = corrected.id_prefix
-             CROSS JOIN headers own ON own.arrival = corrections.arrival
-         WHERE corrected.arrival > ?",
-    )?;
-    Ok(statement.query_map([arrived_after], |row| row.try_into())?.collect::<rusqlite::Result<_>>()?)
-}
-
-/// Lists the header of a distant correction also in the zones of the headers that it corrects, so that it reaches the same
-/// robots. It covers the headers that have arrived after `arrived_after`, or all for 0. Returns the blocks that have changed.
-pub fn add_predecessor_zones(connection: &Connection, arrived_after: i64) -> Result<BTreeMap<BlockKey, HeaderBlock>> {
-    let mut pairs = list_pairs_by_successor(connection, arrived_after)?;
-    if arrived_after > 0 {
-        pairs.extend(list_pairs_by_predecessor(connection, arrived_after)?);
-    }
-    let mut changed = BTreeMap::new();
-    for (stream, sequence, own_zone, zone) in pairs {
-        let alias = Alias { stream: StreamId(stream.cast_unsigned()), sequence };
-        let (key, bit, zone) =
-            (BlockKey::from_alias(alias), AliasWord::from_alias(alias).bits, Zone(zone.cast_unsigned()));
-        if !Zone(own_zone.cast_unsigned()).contains(zone)
-            && let Some(mut block) = find_block(connection, key)?.filter(|block| block.get_header_bits() & bit != 0)
-            && block.add_to_zone(bit, zone)
-        {
-            write_block(connection, key, &block)?;
-            changed.insert(key, block);
-        }
-    }
-    Ok(changed)
 }
 
 /// The caller deletes the rows of the headers themselves.

@@ -9,13 +9,15 @@ use cairn_model::alias::Alias;
 use cairn_model::completeness::CompletenessMarks;
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::Fleet;
+use cairn_model::grid::Resolution;
 use cairn_model::header_block::{BlockKey, HeaderBlock, HeaderEntry};
 use cairn_model::header_storage::RestoredHeaders;
 use prost::Message as _;
 use rusqlite::{Connection, OptionalExtension, params};
 
+use super::correction_zones::add_predecessor_zones;
 use super::corrections::delete_unneeded_successors;
-use super::header_blocks::{BlockInsertion, add_predecessor_zones, delete_block, insert_block, list_blocks};
+use super::header_blocks::{BlockInsertion, delete_block, insert_block, list_blocks};
 use super::tiles::{Holding, SpatialRows, delete_spatial_rows};
 use super::write::IndexChange;
 use crate::error::{Result, StoreError};
@@ -62,17 +64,15 @@ pub fn apply_header_change(
     index: &mut IndexChange,
     change: &HeaderChange,
     removals: &RemovalLog,
+    resolution: Resolution,
 ) -> Result<Vec<(BlockKey, HeaderBlock)>> {
+    let mut written = BTreeMap::new();
     match change {
         HeaderChange::Insert { headers, blocks, fleet } => {
-            let last_arrival = index.state.generation;
             headers.iter().try_for_each(|rows| insert_header(index, rows))?;
-            let mut written = BTreeMap::new();
             for (key, added) in blocks {
                 written.insert(*key, insert_block(index.connection, *key, added, fleet)?);
             }
-            written.extend(add_predecessor_zones(index.connection, last_arrival)?);
-            Ok(written.into_iter().collect())
         }
         HeaderChange::Update { deletions, marks, state } => {
             for key in deletions {
@@ -86,9 +86,11 @@ pub fn apply_header_change(
             }
             let mut statement = index.connection.prepare_cached("UPDATE header_state SET marks = ?, state = ?")?;
             statement.execute((marks.encode_to_vec(), &state[..]))?;
-            Ok(Vec::new())
         }
     }
+    let arrived_after = std::mem::replace(&mut index.state.last_zoned_arrival, index.state.generation);
+    written.extend(add_predecessor_zones(index.connection, arrived_after, resolution)?);
+    Ok(written.into_iter().collect())
 }
 
 fn insert_header(index: &mut IndexChange, rows: &HeaderRows) -> Result<()> {

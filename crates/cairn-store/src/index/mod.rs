@@ -1,6 +1,7 @@
 //! The SQLite index. Everything in it except the entries can be rebuilt from the records.
 
 pub mod consistency;
+pub mod correction_zones;
 pub mod corrections;
 pub mod damage;
 pub mod file;

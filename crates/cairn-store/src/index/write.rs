@@ -14,9 +14,10 @@ use roaring::RoaringBitmap;
 use rusqlite::{Connection, OptionalExtension, Params, TransactionBehavior, params};
 
 use super::LOG_FILE;
+use super::correction_zones::add_predecessor_zones;
 use super::damage::delete_loss;
 use super::file::IndexFile;
-use super::header_blocks::{add_predecessor_zones, index_known_kinds};
+use super::header_blocks::index_known_kinds;
 use super::migrations::migrate_schema;
 use super::row::PayloadRow;
 use super::tiles::{Holding, SpatialRows, delete_spatial_rows};
@@ -49,6 +50,8 @@ pub struct IndexState {
     /// Every record below this address is in the index.
     pub recovery_address: u64,
     pub scrub_cursor: i64,
+    /// [`add_predecessor_zones`] has covered the rows up to this arrival number. It is not stored.
+    pub last_zoned_arrival: i64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -98,16 +101,19 @@ impl Index {
         migrate_schema(&connection, config, records, || Ok(()))?;
         index_known_kinds(&connection, &config.fleet)?;
         // Release 0.3.0 has not listed them. A disk that takes no write must not prevent the start.
-        if let Err(error) = add_predecessor_zones(&connection, 0) {
-            tracing::warn!(%error, "cannot list distant corrections in the zones of their predecessors");
-        }
+        let is_zoned = add_predecessor_zones(&connection, 0, config.fleet.model.resolution)
+            .inspect_err(
+                |error| tracing::warn!(%error, "cannot list distant corrections in the zones of their predecessors"),
+            )
+            .is_ok();
         reuse_log()?;
         connection.busy_timeout(BUSY_TIMEOUT)?;
         connection.set_prepared_statement_cache_capacity(48);
         let state = connection.query_row("SELECT * FROM state", [], |row| {
             let (generation, footprint_bytes, recovery_address, scrub_cursor): (_, i64, i64, _) = row.try_into()?;
             let (footprint_bytes, recovery_address) = (footprint_bytes as u64, recovery_address as u64);
-            Ok(IndexState { generation, footprint_bytes, recovery_address, scrub_cursor })
+            let last_zoned_arrival = if is_zoned { generation } else { 0 };
+            Ok(IndexState { generation, footprint_bytes, recovery_address, scrub_cursor, last_zoned_arrival })
         })?;
         Ok(Self {
             connection,

@@ -114,6 +114,32 @@ fn headers_and_marks_survive_a_restart_and_never_count_as_held() {
 }
 
 #[test]
+fn the_correction_of_a_distant_scan_enters_the_global_zone_in_any_order_and_travels_with_it() {
+    for (distance_e7, is_scan_first) in [(30_000_000, true), (30_000_000, false), (1_000_000, true)] {
+        let disks = [STATION, SATELLITE].map(Disk::new);
+        let ([station, satellite], scan) = (disks.each_ref().map(open_store), create_scan(64));
+        let mut metadata = Metadata { supersedes: vec![scan.envelope.id()], ..create_metadata(0) };
+        metadata.position.lat_e7 -= distance_e7;
+        let correction = Sample::with_metadata(0, 100, metadata);
+        let select_global_bits = |written: WrittenHeaders| written.blocks[0].1.select_global_bits();
+        let receive_correction = |store| receive_envelopes(store, [&correction.envelope.as_bytes()[..]]);
+        assert_eq!(select_global_bits(receive_correction(&satellite)), 0);
+        let written = if is_scan_first {
+            receive_sample(&station, &scan).unwrap();
+            receive_correction(&station)
+        } else {
+            receive_correction(&station);
+            receive_sample(&station, &scan).unwrap();
+            let (deletions, marks, state) = Default::default();
+            write_headers(&station, HeaderWrite::Update { deletions, marks, state })
+        };
+        let expected_bits = u64::from(distance_e7 > 1_000_000);
+        assert_eq!(select_global_bits(written), expected_bits);
+        assert_eq!(select_global_bits(relay_block(&station, &satellite, get_key(0).to_word(1)).0), expected_bits);
+    }
+}
+
+#[test]
 fn a_copied_header_outlives_its_payload() {
     let disk = Disk::new(SATELLITE);
     let store = open_store(&disk);

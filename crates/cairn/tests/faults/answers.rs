@@ -1,6 +1,7 @@
 //! What a robot's answer has of other robots' observations. A test with `should_panic` shows an open bug.
 
-use cairn_client::{PutParameters, QueryRequest};
+use cairn_client::{Answer, PutParameters, QueryRequest};
+use cairn_model::fleet::Role;
 
 use crate::fleet::{AREA, Capture, Fleet, KIND, Node, build_scenario, wait_until};
 
@@ -26,6 +27,48 @@ async fn a_correction_far_from_its_predecessor_marks_it_on_other_robots() {
     let answer = rover.get_client().query_area(&QueryRequest::for_area(AREA)).await.unwrap();
     assert_eq!(answer.features.len() + answer.pending.len(), 1);
     assert!(answer.iter_current().next().is_none(), "the corrected observation has no mark");
+}
+
+/// Returns a fleet of three robots, a satellite and two stations, in which [`KIND`] is not distinct.
+async fn start_scan_fleet() -> Fleet {
+    let mut scenario = build_scenario(3, 1, 2);
+    scenario.settings.model.kinds[0].is_distinct = false;
+    Fleet::start(scenario).await
+}
+
+async fn query_answer(node: Node<'_>) -> Answer {
+    node.get_client().query_area(&QueryRequest::for_area(AREA)).await.unwrap()
+}
+
+/// Puts a correction of `ids` that is 440 km north of the area, and returns its id.
+async fn put_distant_correction(robot: Node<'_>, ids: &[String]) -> String {
+    let capture = Capture::from_seed(1);
+    let parameters = PutParameters { lat: 72.0, ..capture.parameters }.with_supersedes(ids);
+    robot.put_capture(Capture { parameters, ..capture }).await.unwrap().id
+}
+
+#[tokio::test]
+async fn a_distant_correction_marks_a_scan_that_only_stations_and_one_robot_hold() {
+    let fleet = start_scan_fleet().await;
+    let [scout, rover, corrector, satellite] = fleet.get_nodes();
+    fleet.isolate_node(corrector);
+    rover.declare_intent().await;
+    let ids = scout.put_captures(0..1).await;
+    fleet.wait_until_saved(scout, &ids).await;
+    rover.wait_until_stored(&ids).await;
+    fleet.isolate_node(scout);
+    // The satellite gets the correction from its origin, and neither has the scan.
+    let stations = || fleet.iter_role(Role::Station);
+    fleet.disconnect_peers(satellite, stations().chain([rover]));
+    satellite.kill();
+    satellite.wipe_data().unwrap();
+    satellite.start().await.unwrap();
+    fleet.connect_peers(corrector, [satellite]);
+    let correction_id = put_distant_correction(corrector, &ids).await;
+    satellite.wait_until_stored(&[correction_id]).await;
+    fleet.connect_peers(satellite, stations().chain([rover]));
+    let is_marked = async || query_answer(rover).await.features[0].properties.superseded_by.len() == 1;
+    wait_until("the scan has its mark", is_marked).await;
 }
 
 #[tokio::test]

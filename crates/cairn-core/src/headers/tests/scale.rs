@@ -50,7 +50,10 @@ fn with_ten_million_items_a_request_is_small_and_only_the_difference_is_queued()
     let by_priority = ByPriority { speculative: Timestamp::MIN, declared: Timestamp::MIN };
     let limits = AgeLimits { by_priority, by_source: Default::default(), by_kind: Vec::new() };
     let (aliases, scope, encoding) = (PeerAliases::Known(known), Scope::default(), BatchEncoding::Compact);
-    let mut queue = HeaderQueue::new(&index, PeerRequest { aliases, scope, limits, distinct_kinds, encoding });
+    let mut queue = HeaderQueue::new(
+        &index,
+        PeerRequest { aliases, global_aliases: None, scope, limits, distinct_kinds, encoding },
+    );
     assert_eq!(queue.pop_batch(&index, usize::MAX).aliases, [AliasWord::from_alias(missing)]);
     assert!(queue.is_empty());
 }
