@@ -37,7 +37,9 @@ pub struct ClaimAudit {
 }
 
 pub fn to_version(record: &Record) -> RecordVersion {
-    RecordVersion::new(record.key, record.version)
+    let mut entry = RecordVersion::new(record.key, record.version);
+    entry.fingerprint = record.get_fingerprint();
+    entry
 }
 
 pub fn list_versions(records: &RecordTable, is_selected: impl Fn(&ReceivedRecord) -> bool) -> Vec<RecordVersion> {
@@ -67,6 +69,10 @@ pub fn forward_record(context: &Context, links: &mut LinkTable, record: &Record,
                 message.get_or_insert_with(|| Message::Record(record.as_bytes().clone()).into_bytes()).clone(),
             );
         } else if is_urgent {
+            if record.key.is_mergeable_page() {
+                // The page that it replaces can have the same version.
+                link.exchange_mut().forget_announced(record.key);
+            }
             link.exchange_mut().request_announcement();
         } else if is_demand && link.peer_role() == Role::Satellite {
             link.invalidate_plan(context.now);
@@ -109,6 +115,10 @@ pub fn request_records(
         let needs_check = if key.kind == RecordKind::INCARNATIONS {
             // A lower version may be the later record, from a slow clock.
             records.iter_versions(key).all(|held| held.version != entry.version)
+        } else if entry.fingerprint != 0 && version == Some(entry.version) {
+            // This node announces no version that the peer has announced, so it sends a page that the peer's precedes.
+            send_records(link, records.iter_versions(key).filter(|held| held.get_fingerprint() > entry.fingerprint));
+            records.iter_versions(key).all(|held| held.get_fingerprint() < entry.fingerprint)
         } else {
             is_own_claim && audit.checks_own_receipts
         };

@@ -403,7 +403,7 @@ impl Node {
         }
         services.persistence.write_for_request(request, records.iter().map(|record| EntryKey::Record(record.key)));
         for record in records {
-            if services.records.get_version(record.key) < Some(record.version) {
+            if services.records.is_new(record) {
                 services.accept_record(record, None);
             }
         }

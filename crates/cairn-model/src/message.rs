@@ -352,11 +352,15 @@ pub struct RecordVersion {
     subject: u64,
     #[prost(uint64, tag = "3")]
     pub version: u64,
+    /// See [`crate::record::Record::get_fingerprint`]. Releases up to 0.3.0 send none.
+    #[prost(fixed32, tag = "4")]
+    pub fingerprint: u32,
 }
 
 impl RecordVersion {
     pub fn new(key: RecordKey, version: u64) -> Self {
-        Self { author_and_kind: u32::from(key.author.0) << 8 | u32::from(key.kind.0), subject: key.subject, version }
+        let author_and_kind = u32::from(key.author.0) << 8 | u32::from(key.kind.0);
+        Self { author_and_kind, subject: key.subject, version, fingerprint: 0 }
     }
 
     pub fn key(&self) -> RecordKey {

@@ -35,8 +35,11 @@ pub trait Signer: Send + Sync {
     }
 }
 
-/// The upper 16 bits of the `part` of the operator records that list nodes, and of those that repeat a revocation.
+/// The upper 16 bits of the `part` of the operator records that list nodes, kinds and retractions, and of those that repeat
+/// a revocation.
 pub const MEMBERS_SECTION: u32 = 1;
+pub const SETTINGS_SECTION: u32 = 2;
+pub const RETRACTIONS_SECTION: u32 = 3;
 pub const REVOCATIONS_SECTION: u32 = 6;
 
 /// The type of a record's body. Lower numbers travel first, but see [`RecordKey::is_membership_page`].
@@ -97,6 +100,13 @@ impl RecordKey {
             && matches!(self.split_operator_subject().1 >> 16, MEMBERS_SECTION | REVOCATIONS_SECTION)
     }
 
+    /// Returns whether this is a page of the manifest whose versions a node merges, if the highest lacks a change.
+    pub fn is_mergeable_page(self) -> bool {
+        self.is_membership_page()
+            || (self.kind == RecordKind::OPERATOR
+                && matches!(self.split_operator_subject().1 >> 16, SETTINGS_SECTION | RETRACTIONS_SECTION))
+    }
+
     /// The inverse of [`Self::for_operator`].
     pub fn split_operator_subject(self) -> (Audience, u32) {
         let audience = match self.subject as u16 {
@@ -155,6 +165,21 @@ impl Record {
         self.bytes
             .split_last_chunk()
             .is_some_and(|(message, signature)| signer.verify(self.key.author, message, signature))
+    }
+
+    /// Returns the number that orders mergeable pages of one key and version, which two copies of the operator's directory
+    /// can sign. It is 0 for any other record.
+    pub fn get_fingerprint(&self) -> u32 {
+        if self.key.is_mergeable_page() {
+            (&self.bytes[self.bytes.len() - SIGNATURE_BYTES..]).get_u32().max(1)
+        } else {
+            0
+        }
+    }
+
+    /// Returns whether this record follows `other`, which has the same key.
+    pub fn is_newer_than(&self, other: &Self) -> bool {
+        (self.version, self.get_fingerprint()) > (other.version, other.get_fingerprint())
     }
 
     pub fn body(&self) -> Bytes {

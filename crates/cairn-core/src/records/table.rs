@@ -90,7 +90,7 @@ pub fn get_robot_subjects(robot: NodeId) -> RangeInclusive<u64> {
 /// Returns whether `record` makes `other`, which has the same key, unnecessary.
 fn replaces_record(record: &Record, other: &Record) -> bool {
     if record.key.kind != RecordKind::INCARNATIONS || record.version <= other.version {
-        return record.version >= other.version;
+        return !other.is_newer_than(record);
     }
     Ancestry::from_record(record).replaces_record(other.version, &Ancestry::from_record(other))
 }

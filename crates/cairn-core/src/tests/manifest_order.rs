@@ -275,3 +275,48 @@ fn lower_version_of_a_page_reaches_the_driver_if_it_is_authentic() {
         assert_eq!(robot.node.poll_membership_pages().len(), expected_count);
     }
 }
+
+/// Returns two pages with one key and version, in the order in which they replace each other.
+fn sign_tied_pages() -> [Record; 2] {
+    let sign_page = |body| Record::sign(sign_members_page().key, 7, body, &HashSigner(NodeId::OPERATOR));
+    let mut pages = [b"a", b"b"].map(|body| sign_page(body));
+    pages.sort_by_key(Record::get_fingerprint);
+    pages
+}
+
+#[test]
+fn announcement_of_another_page_with_the_same_version_moves_the_later_one() {
+    let pages = sign_tied_pages();
+    for (own_index, announced_index, expected) in [(0, 1, (true, false)), (1, 0, (false, true)), (1, 1, (false, false))]
+    {
+        let mut robot = Harness::new(ROBOT);
+        robot.open_link(SATELLITE);
+        robot.pass_record(SATELLITE, &pages[own_index]);
+        robot.sent.clear();
+        announce_records(&mut robot, SATELLITE, &pages[announced_index..=announced_index]);
+        let sent = robot.take_sent(SATELLITE);
+        let is_requested = sent.iter().any(|message| matches!(message, Message::Request(_)));
+        assert_eq!((is_requested, sent.contains(&Message::Record(pages[own_index].as_bytes().clone()))), expected);
+    }
+}
+
+#[test]
+fn later_page_with_the_same_version_is_stored_and_announced_on_open_links() {
+    let [earlier, later] = sign_tied_pages();
+    let mut satellite = Harness::new(SATELLITE);
+    satellite.open_link(STATION);
+    satellite.pass_record(STATION, &earlier);
+    satellite.open_link(ROBOT);
+    let is_announced = |satellite: &mut Harness| {
+        let has_page = |message: &Message| matches!(message, Message::Announce(list) if list.entries.contains(&to_version(&later)));
+        satellite.advance_clock(60_000);
+        satellite.take_sent(ROBOT).iter().any(has_page)
+    };
+    assert!(!is_announced(&mut satellite));
+    satellite.pass_record(STATION, &later);
+    assert!(is_announced(&mut satellite));
+    satellite.pass_record(STATION, &earlier);
+    satellite.restart_node();
+    satellite.open_link(ROBOT);
+    assert!(is_announced(&mut satellite));
+}

@@ -10,7 +10,7 @@
 use std::cmp::Reverse;
 
 use anyhow::{Result, bail, ensure};
-use cairn_model::record::{Audience, Record, RecordKey};
+use cairn_model::record::{Audience, Record};
 
 use super::manifest::Manifest;
 use super::pages::{PageSet, Section};
@@ -25,14 +25,6 @@ pub struct HeldPages {
     superseded: Vec<Record>,
     /// The slice that the node applies.
     plan: PageSet,
-}
-
-/// Returns whether pages of this key take part in merges.
-fn is_mergeable(key: RecordKey) -> bool {
-    matches!(
-        Section::from_key(key),
-        Some(Section::Members | Section::Settings | Section::Retractions | Section::Revocations)
-    )
 }
 
 impl FromIterator<Record> for HeldPages {
@@ -50,14 +42,12 @@ impl HeldPages {
     pub fn insert_page(&mut self, record: Record) -> bool {
         let is_plan = Section::from_key(record.key) == Some(Section::Plan);
         let pages = if is_plan { &mut self.plan } else { &mut self.manifest };
-        // Of two pages with one version, every node prefers the same.
-        let is_newer = pages.is_newer(&record)
-            || pages.get(record.key).is_some_and(|held| is_mergeable(held.key) && held.as_bytes() < record.as_bytes());
+        let is_newer = pages.get(record.key).is_none_or(|held| record.is_newer_than(held));
         if pages.get(record.key) == Some(&record) || self.superseded.contains(&record) {
             return false;
         }
         let other_version = if is_newer { pages.insert(record) } else { Some(record) };
-        match other_version.filter(|page| is_mergeable(page.key)) {
+        match other_version.filter(|page| page.key.is_mergeable_page()) {
             Some(page) => {
                 self.superseded.push(page);
                 true
@@ -80,13 +70,19 @@ impl HeldPages {
         &self.superseded
     }
 
-    /// Returns the superseded pages that this node sends to its peers. There are none if one of them clashes with the
-    /// current pages on an index: it may never have been in force, and would displace a node or kind that is in service.
+    /// Returns the superseded pages that this node sends to its peers. That leaves out those which would take an index from
+    /// its node or kind in the current pages: they may never have been in force, and that one may be in service.
     pub fn list_relayed_pages(&self) -> Vec<Record> {
         let is_lower_version = |page: &&Record| self.manifest.get(page.key) != Some(page);
-        let pages: Vec<_> = self.superseded.iter().filter(is_lower_version).cloned().collect();
-        let is_contested = |current: Manifest| pages.iter().any(|page| current.has_index_clash(page));
-        if pages.is_empty() || Manifest::decode(&self.manifest).is_ok_and(is_contested) { Vec::new() } else { pages }
+        let mut pages: Vec<_> = self.superseded.iter().filter(is_lower_version).cloned().collect();
+        if !pages.is_empty()
+            && let Ok(current) = Manifest::decode(&self.manifest)
+        {
+            let contested_indexes: Vec<_> =
+                pages.iter().flat_map(|page| current.list_contested_indexes(page)).collect();
+            pages.retain(|page| !current.has_index_clash(page, &contested_indexes));
+        }
+        pages
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Record> {
@@ -95,7 +91,7 @@ impl HeldPages {
 
     /// Returns the current and the superseded pages of all sections but the areas and the plan.
     pub fn iter_mergeable(&self) -> impl Iterator<Item = &Record> {
-        self.iter().filter(|page| is_mergeable(page.key))
+        self.iter().filter(|page| page.key.is_mergeable_page())
     }
 
     /// Returns the manifest in force, and drops the superseded pages that add nothing to it.
@@ -108,7 +104,7 @@ impl HeldPages {
             // A current page of members can follow one that only a superseded version fills.
             pages.extend(self.manifest.iter_section(Section::Members, Audience::All));
         }
-        pages.sort_by_key(|page| (page.key, Reverse(page.version)));
+        pages.sort_by_key(|page| (page.key, Reverse((page.version, page.get_fingerprint()))));
         let mut needed = Vec::new();
         for page in pages {
             // A malformed page adds nothing, and must not stop its replacement from taking effect.
@@ -134,7 +130,7 @@ impl HeldPages {
         for record in records {
             next.insert_page(record.clone());
         }
-        if records.iter().any(|record| is_mergeable(record.key)) {
+        if records.iter().any(|record| record.key.is_mergeable_page()) {
             let offered: PageSet = records.iter().cloned().collect();
             let pages = self.manifest.iter().filter(|page| offered.get(page.key).is_none()).chain(offered.iter());
             let manifest = Manifest::decode(&pages.cloned().collect())?;

@@ -8,7 +8,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use cairn_model::record::{Audience, MEMBERS_SECTION, REVOCATIONS_SECTION, Record, RecordKey, Signer};
+use cairn_model::record::{
+    Audience, MEMBERS_SECTION, RETRACTIONS_SECTION, REVOCATIONS_SECTION, Record, RecordKey, SETTINGS_SECTION, Signer,
+};
 use prost::Message;
 
 /// The first line of a record file.
@@ -35,8 +37,8 @@ impl FileVersion {
 #[repr(u32)]
 pub enum Section {
     Members = MEMBERS_SECTION,
-    Settings = 2,
-    Retractions = 3,
+    Settings = SETTINGS_SECTION,
+    Retractions = RETRACTIONS_SECTION,
     Plan = 4,
     Areas = 5,
     /// A copy of a member's entry as of the last change of its revocation. The page index is the node index. No other

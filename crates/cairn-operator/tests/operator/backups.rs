@@ -140,11 +140,16 @@ fn relayed_pages_give_a_node_every_change_that_it_has_missed() {
     check_relayed_changes(0..6);
 }
 
-/// Changes 6 and 7 give one index to two kinds and to two nodes.
 #[test]
 #[should_panic(expected = "the node lacks change 6")]
-fn node_gets_a_missed_change_whose_page_clashes_on_an_index() {
-    check_relayed_changes(6..8);
+fn node_gets_a_missed_kind_whose_index_is_contested() {
+    check_relayed_changes(6..7);
+}
+
+#[test]
+#[should_panic(expected = "the node lacks change 7")]
+fn node_gets_a_missed_enrolment_whose_index_is_contested() {
+    check_relayed_changes(7..8);
 }
 
 fn check_relayed_changes(change_indexes: std::ops::Range<usize>) {
@@ -165,6 +170,55 @@ fn page_that_would_displace_a_node_or_kind_is_not_relayed() {
         let pages = merge_records(sign_branches(base.path(), change_index).concat());
         assert_eq!((pages.get_superseded_pages().len(), pages.list_relayed_pages().len()), (1, 0));
     }
+}
+
+/// Changes 6 and 7 give one index to two kinds and to two nodes.
+#[test]
+fn clash_withholds_no_change_of_another_page() {
+    let (base, _) = create_fleet();
+    for (clashing_index, change_index) in [(6, 1), (6, 2), (6, 3), (6, 4), (7, 3), (7, 4), (7, 5)] {
+        let [(_directory, mut current), (_backup_directory, mut backup)] =
+            [(); 2].map(|()| copy_directory(base.path()));
+        for (operator, variants) in [(&mut current, 1..2), (&mut backup, 2..5)] {
+            variants.clone().for_each(|variant| make_change(operator, clashing_index, variant));
+            variants.for_each(|variant| make_change(operator, change_index, variant));
+        }
+        let station = merge_records([current.list_records(), backup.list_records()].concat());
+        let robot = merge_records([backup.list_records(), station.list_relayed_pages()].concat());
+        let mut changes = robot.to_manifest().unwrap().list_changes(&station.to_manifest().unwrap());
+        changes.retain(|change| !change.contains("\"kind-1\"") && !change.contains("\"robot-"));
+        assert_eq!(changes, Vec::<String>::new(), "change {change_index} beside change {clashing_index}");
+    }
+}
+
+#[test]
+fn period_that_names_its_source_only_by_a_contested_index_is_not_relayed() {
+    let (base, _) = create_fleet();
+    let key = read_key(&base.path().join("operator.key")).unwrap();
+    let signer = Keyring::new(key.clone(), key.verifying_key());
+    for (source, expected_count) in [(2, 1), (3, 0)] {
+        // One period from 0 to 9, as release 0.3.0 encodes it, below an empty page.
+        let bodies = [(1, &[0x0a, 4, 0x10, source, 0x20, 9][..]), (2, &[])];
+        let page_key = Section::Retractions.get_key(Audience::All, 0);
+        let retractions = bodies.map(|(version, body)| Record::sign(page_key, version, body, &signer));
+        let pages = merge_records(sign_branches(base.path(), 7).concat().into_iter().chain(retractions));
+        assert_eq!(pages.list_relayed_pages().len(), expected_count);
+    }
+}
+
+#[test]
+fn page_of_a_revocation_takes_no_index_from_another_node() {
+    let (base, mut operator) = create_fleet();
+    let (_directory, mut abandoned) = copy_directory(base.path());
+    make_change(&mut abandoned, 7, 1);
+    abandoned.revoke_node("robot-1", 0).unwrap();
+    make_change(&mut operator, 7, 2);
+    let is_revocation = |page: &Record| Section::from_key(page.key) == Some(Section::Revocations);
+    let revocations = abandoned.list_records().into_iter().filter(is_revocation);
+    let member = merge_records(revocations.chain(operator.list_records())).to_manifest().unwrap().members.remove(3);
+    assert_eq!((&*member.name, member.revoked_from), ("robot-2", None));
+    assert_eq!(member.keys.last(), operator.get_manifest().members[3].keys.last());
+    assert_eq!(member.find_displaced_name(&abandoned.get_manifest().members[3].keys[0]), Some("robot-1"));
 }
 
 #[test]

@@ -38,7 +38,8 @@ impl Manifest {
     }
 
     /// Adds the entries and the later values of a superseded `page`, and returns whether there were any. Pages of members
-    /// must be merged in the order of their indexes. Where both have given one node index to different nodes, `page` wins.
+    /// must be merged in the order of their indexes. Where both have given one node index to different nodes, a page of
+    /// members wins.
     pub fn merge_page(&mut self, page: &Record) -> Result<bool> {
         let precedence = Precedence::Own;
         Ok(match Section::from_key(page.key) {
@@ -52,23 +53,38 @@ impl Manifest {
                 self.merge_retractions(entries.into_iter().map(RetractionEntry::into_retraction), precedence)
             }
             Some(Section::Revocations) => {
-                self.merge_members(get_page_index(page.key).into(), vec![MemberEntry::decode(page.body())?], precedence)
+                let (index, entry) = (usize::from(get_page_index(page.key)), MemberEntry::decode(page.body())?);
+                match self.members.get_mut(index).filter(|member| member.name != entry.name) {
+                    // Such a page reaches every node even if it never was in force, so it takes no index from its owner.
+                    Some(member) => member.displace_node(entry),
+                    None => self.merge_members(index, vec![entry], precedence),
+                }
             }
             _ => false,
         })
     }
 
-    /// Returns whether `page` gives an index to another node or kind than this manifest does.
-    pub fn has_index_clash(&self, page: &Record) -> bool {
+    /// Returns the indexes that `page`, if it is a page of members, gives to other nodes than this manifest does.
+    pub fn list_contested_indexes(&self, page: &Record) -> Vec<u32> {
+        let is_members_page = Section::from_key(page.key) == Some(Section::Members);
+        let list = is_members_page.then(|| ListPage::decode(page.body()).ok()).flatten().unwrap_or_default();
+        let members = self.members.iter().zip(0..).skip(usize::from(get_page_index(page.key)) * MEMBERS_PER_PAGE);
+        let pairs = members.zip(&list.entries);
+        pairs.filter(|((own, _), other)| own.is_other_node(other)).map(|((_, index), _)| index).collect()
+    }
+
+    /// Returns whether `page` gives an index to another node or kind than this manifest does, or retracts a period that names
+    /// its source only by one of `contested_indexes`.
+    pub fn has_index_clash(&self, page: &Record, contested_indexes: &[u32]) -> bool {
         match Section::from_key(page.key) {
-            Some(Section::Members) => ListPage::decode(page.body()).is_ok_and(|list| {
-                let members = self.members.iter().skip(usize::from(get_page_index(page.key)) * MEMBERS_PER_PAGE);
-                members.zip(&list.entries).any(|(own, other)| own.is_other_node(other))
-            }),
             Some(Section::Settings) => SettingsPage::decode(page.body()).is_ok_and(|settings| {
                 self.settings.kinds.iter().zip(&settings.kinds).any(|(own, other)| own.name != other.name)
             }),
-            _ => false,
+            Some(Section::Retractions) => ListPage::<RetractionEntry>::decode(page.body()).is_ok_and(|list| {
+                let mut periods = list.entries.iter().filter(|entry| entry.start_at < entry.end_at);
+                periods.any(|entry| entry.source_name.is_empty() && contested_indexes.contains(&entry.source))
+            }),
+            _ => !self.list_contested_indexes(page).is_empty(),
         }
     }
 
@@ -154,15 +170,22 @@ impl MemberEntry {
         self.name != other.name || !other.keys.iter().any(|key| self.keys.contains(key))
     }
 
+    /// Makes the keys of `loser` replaced keys of this node: they open no link, and what they signed stays valid. Returns
+    /// whether that is a change.
+    fn displace_node(&mut self, loser: Self) -> bool {
+        let previous = self.clone();
+        self.add_displaced(&loser);
+        self.add_replaced_keys(loser.keys);
+        *self != previous
+    }
+
     fn merge_entry(&mut self, other: Self, precedence: Precedence) -> bool {
         let previous = self.clone();
         let has_all_keys = other.keys.iter().all(|key| self.keys.contains(key));
         if self.is_other_node(&other) {
-            // Two nodes were enrolled with this index. The loser's keys become replaced keys of the winner: they open no
-            // link, and what they signed stays valid. A manifest that has the other's keys has already won.
+            // Two nodes were enrolled with this index. A manifest that has the other's keys has already won.
             let loser = if has_all_keys { other } else { std::mem::replace(self, other) };
-            self.add_displaced(&loser);
-            self.add_replaced_keys(loser.keys);
+            self.displace_node(loser);
             return *self != previous;
         }
         self.add_displaced(&other);
