@@ -19,9 +19,7 @@ The node's stored position could have placed the mask after a restart, but the r
 A long diagonal path kept the whole mask closed, because the node fetches headers for the route and not for its bounding box. If the box is not verified, the bridge
 checks the route and the robot's surroundings, and opens only those.
 
-**Still open.** Under load, the test of a kill failed once: the watchdog logged that it had closed the mask, and the subscriber never got it. Sixteen repeats did not show that.
-We suspect that the watchdog, which had just started, had not been discovered. It now publishes again after the discovery, which is unconfirmed as a fix, and the test
-kills the bridge only once the watchdog is discovered, so it does not cover that window. The bridge could keep its mask closed until then.
+A watchdog that had not yet discovered the subscriber is in [ros-watchdog-gives-up.md](ros-watchdog-gives-up.md).
 
 **Tests.** In `tests/test_ros.py`: the tests of degenerate polygons, lines that cross themselves, the margin, repeated fixes, a far path, and a killed or hanging bridge.
 

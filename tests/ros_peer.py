@@ -47,6 +47,7 @@ def main() -> None:
     def handle_mask(mask: OccupancyGrid) -> None:
         masks[:] = [mask]
         state.update(describe_mask(mask))
+        state["seen_frames"] = sorted({*state.get("seen_frames", []), mask.header.frame_id})
 
     def publish_fix() -> None:
         if options["has_stamped_fixes"]:
@@ -110,7 +111,6 @@ def main() -> None:
             publishers["notes"].publish(String(data=request["note"]))
         is_connected = all(publisher.get_subscription_count() for publisher in publishers.values())
         costs = [find_cost(mask, x, y) for mask in masks for x, y in request.get("probes", [])]
-        state["mask_publisher_count"] = node.count_publishers("keepout_filter_mask")
         print(json.dumps(state | {"is_connected": is_connected, "probed_costs": costs}), flush=True)
     stop_requested.set()
     thread.join()

@@ -7,7 +7,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -60,6 +60,15 @@ def locate_point(east_m: float, north_m: float) -> dict[str, Any]:
     return {"lat": lat, "lon": lon}
 
 
+@contextmanager
+def pause_process(pid: int) -> Iterator[None]:
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
 @dataclass
 class Fleet:
     state_directory: Path
@@ -73,13 +82,8 @@ class Fleet:
     def create_client(self, name: str) -> Client:
         return self.get_endpoint(name).create_client()
 
-    @contextmanager
-    def pause_node(self, name: str) -> Iterator[None]:
-        os.kill(self.get_entry(name)["pid"], signal.SIGSTOP)
-        try:
-            yield
-        finally:
-            os.kill(self.get_entry(name)["pid"], signal.SIGCONT)
+    def pause_node(self, name: str) -> AbstractContextManager[None]:
+        return pause_process(self.get_entry(name)["pid"])
 
     def retract_observation(self, observation_id: str) -> None:
         for arguments in (["retract", observation_id], ["publish"]):
@@ -110,6 +114,11 @@ class Robot:
     def wait_for_disc(self, x: float, y: float, radius_m: float) -> None:
         bounds = pytest.approx([x - radius_m, y - radius_m, x + radius_m, y + radius_m], abs=0.5)
         self.wait_for_state(frame="map", costs=[0, 100], bounds=bounds)
+
+
+def find_watchdog_pid(robot: Robot) -> int | None:
+    pids = Path(f"/proc/{robot.bridge.pid}/task/{robot.bridge.pid}/children").read_text().split()
+    return int(pids[0]) if pids else None
 
 
 @pytest.fixture(scope="module")
@@ -348,8 +357,6 @@ def test_the_mask_closes_when_the_bridge_is_killed_or_hangs(
     robot.wait_for_costs({(0, 0): 100, (900_000, -900_000): 100})
     robot.send_request(fix=[DATUM_LAT, DATUM_LON])
     robot.wait_for_costs({(-150, 150): 0})
-    # A kill before the watchdog has been discovered is a known issue.
-    wait_until(lambda: robot.send_request()["mask_publisher_count"] >= 2)
     robot.bridge.send_signal(signal_number)
     try:
         robot.wait_for_costs({(-150, 150): 100})
@@ -357,6 +364,31 @@ def test_the_mask_closes_when_the_bridge_is_killed_or_hangs(
         robot.bridge.send_signal(signal.SIGCONT)
     if signal_number == signal.SIGSTOP:
         robot.wait_for_costs({(-150, 150): 0})
+
+
+def test_the_mask_closes_for_a_subscriber_that_the_watchdog_discovers_late(start_robot: Callable[..., Robot]) -> None:
+    robot = start_robot("rover")
+    robot.send_request(fix=[DATUM_LAT, DATUM_LON])
+    robot.wait_for_costs({(-150, 150): 0})
+    with pause_process(robot.peer.pid):
+        # The bridge starts another watchdog, which cannot discover the paused subscriber.
+        first_watchdog_pid = find_watchdog_pid(robot)
+        assert first_watchdog_pid
+        os.kill(first_watchdog_pid, signal.SIGKILL)
+        wait_until(lambda: find_watchdog_pid(robot) not in (None, first_watchdog_pid))
+        robot.bridge.kill()
+        time.sleep(12)
+    robot.wait_for_costs({(-150, 150): 100})
+
+
+def test_the_mask_opens_again_after_the_watchdog_of_an_earlier_bridge(start_robot: Callable[..., Robot]) -> None:
+    robot = start_robot("rover")
+    robot.send_request(fix=[DATUM_LAT, DATUM_LON])
+    robot.wait_for_costs({(-150, 150): 0})
+    command = [str(ROS_PYTHON), "-m", "cairn_ros.watchdog", "/keepout_filter_mask", "earlier"]
+    subprocess.run(command, env=ENVIRONMENT, input=bytes([1]), check=True)
+    wait_until(lambda: "earlier" in robot.send_request()["seen_frames"])
+    robot.wait_for_costs({(-150, 150): 0})
 
 
 def test_the_margin_of_a_hazard_outside_the_mask_is_closed(fleet: Fleet, start_robot: Callable[..., Robot]) -> None:

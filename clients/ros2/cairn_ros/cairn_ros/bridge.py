@@ -91,7 +91,7 @@ class Bridge:
         self._executor.spin_once(timeout_sec=SPIN_TIMEOUT_S)
         self._pauses.record_activity()
         settings, now_s = self.settings, time.monotonic()
-        if self._watchdog.send_heartbeat():
+        if self._watchdog.send_heartbeat(self._mask.publisher.get_subscription_count()):
             self._mask.invalidate_mask()
         if now_s - self._diagnosed_at_s < settings.update_interval_s:
             return
@@ -228,7 +228,10 @@ def main() -> None:
             bridge.spin_once()
     finally:
         is_complete = bridge.stop_updates()
-    sys.exit(0 if is_complete else 1)
+    node.destroy_node()
+    rclpy.shutdown()
+    # Threads may still wait for the Cairn node or run native code, which the interpreter's shutdown would unload.
+    os._exit(0 if is_complete else 1)
 
 
 if __name__ == "__main__":

@@ -1,7 +1,9 @@
 """The topic of the keepout mask. Closing the mask depends on neither the Cairn node nor a hazard's footprint."""
 
 import array
+import math
 import threading
+import time
 
 import numpy as np
 from nav_msgs.msg import OccupancyGrid
@@ -14,6 +16,8 @@ from .keepout import KEEPOUT_COST, WORLD_EXTENT, Extent
 
 # What Nav2's keepout filter subscribes with.
 MASK_QOS = QoSProfile(depth=1, reliability=ReliabilityPolicy.RELIABLE, durability=DurabilityPolicy.TRANSIENT_LOCAL)
+# Another publisher, such as the watchdog of an earlier bridge, may have replaced the mask.
+REPEAT_INTERVAL_S = 10
 
 
 class MaskPublisher:
@@ -26,15 +30,16 @@ class MaskPublisher:
         self._lock = threading.RLock()
         self._extent = WORLD_EXTENT
         self._costs = np.full((WORLD_EXTENT.row_count, WORLD_EXTENT.column_count), KEEPOUT_COST, dtype=np.int8)
-        self._is_published = False
+        self._repeat_at_s = -math.inf
         self._is_stopped = False
 
     def publish_mask(self, extent: Extent, costs: NDArray[np.int8]) -> None:
-        """Publish the costs by row and column, unless they are those of the last mask."""
+        """Publish the costs by row and column, unless they are those of a recent mask."""
         with self._lock:
-            if self._is_stopped or (self._is_published and extent == self._extent and (costs == self._costs).all()):
+            is_recent = time.monotonic() < self._repeat_at_s
+            if self._is_stopped or (is_recent and extent == self._extent and (costs == self._costs).all()):
                 return
-            self._extent, self._costs, self._is_published = extent, costs, True
+            self._extent, self._costs, self._repeat_at_s = extent, costs, time.monotonic() + REPEAT_INTERVAL_S
             mask = OccupancyGrid()
             mask.data = array.array("b", costs.tobytes())
             mask.header.frame_id = self._frame_name
@@ -54,7 +59,7 @@ class MaskPublisher:
     def invalidate_mask(self) -> None:
         """Make the next call publish, because another process has published a mask."""
         with self._lock:
-            self._is_published = False
+            self._repeat_at_s = -math.inf
 
     def stop_updates(self, min_cost: int, timeout_s: float) -> None:
         """Close the mask for good, because Nav2 keeps using it, and wait until its subscribers have it."""

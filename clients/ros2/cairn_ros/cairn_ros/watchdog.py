@@ -1,6 +1,7 @@
 """A process that closes the keepout mask if the bridge is killed or hangs.
 
-The bridge writes heartbeats to its standard input. When they end, it closes all ground, and exits.
+The bridge writes heartbeats to its standard input, each one byte with the number of the mask's subscribers. When they
+end, it closes all ground, waits until that many subscribers have the mask, and exits.
 """
 
 import contextlib
@@ -20,7 +21,9 @@ from .mask_publisher import MaskPublisher
 
 HEARTBEAT_INTERVAL_S = 0.5
 HEARTBEAT_TIMEOUT_S = 5
-DELIVERY_TIMEOUT_S = 5
+# The middleware has by then dropped a subscriber that has died.
+DISCOVERY_TIMEOUT_S = 30
+DELIVERY_TIMEOUT_S = 30
 
 
 class Watchdog:
@@ -30,6 +33,7 @@ class Watchdog:
         self._command = [sys.executable, "-m", __name__, topic, frame_name]
         self._process = self._start_process()
         self._sent_at_s = 0.0
+        self._sent_count = 0
 
     def _start_process(self) -> "subprocess.Popen[bytes]":
         # In a session of its own, it outlasts a signal to the bridge's process group.
@@ -38,17 +42,17 @@ class Watchdog:
         os.set_blocking(process.stdin.fileno(), False)
         return process
 
-    def send_heartbeat(self) -> bool:
+    def send_heartbeat(self, subscriber_count: int) -> bool:
         """Return whether the process had exited, perhaps after publishing its mask, and was started again."""
-        if time.monotonic() - self._sent_at_s < HEARTBEAT_INTERVAL_S:
+        if subscriber_count == self._sent_count and time.monotonic() - self._sent_at_s < HEARTBEAT_INTERVAL_S:
             return False
-        self._sent_at_s = time.monotonic()
+        self._sent_at_s, self._sent_count = time.monotonic(), subscriber_count
         if has_exited := self._process.poll() is not None:
             self.stop_process()
             self._process = self._start_process()
         assert self._process.stdin
         with contextlib.suppress(BrokenPipeError):
-            self._process.stdin.write(b".")
+            self._process.stdin.write(bytes([min(subscriber_count, 255)]))
         return has_exited
 
     def stop_process(self) -> None:
@@ -65,12 +69,14 @@ def main() -> None:
     rclpy.init(args=[], signal_handler_options=SignalHandlerOptions.NO)
     node = Node(f"cairn_watchdog_{os.getpid()}", start_parameter_services=False)
     mask = MaskPublisher(node, topic, frame_name)
-    while select.select([sys.stdin], [], [], HEARTBEAT_TIMEOUT_S)[0] and os.read(sys.stdin.fileno(), 4096):
-        pass
+    subscriber_count = 1
+    while select.select([sys.stdin], [], [], HEARTBEAT_TIMEOUT_S)[0] and (beats := os.read(sys.stdin.fileno(), 4096)):
+        # The bridge may have been killed before it could report its first subscriber.
+        subscriber_count = max(beats[-1], 1)
     mask.close_mask(KEEPOUT_COST)
     node.get_logger().error("the bridge has ended or hangs, so the keepout mask is closed")
-    deadline_s = time.monotonic() + DELIVERY_TIMEOUT_S
-    while not mask.publisher.get_subscription_count() and time.monotonic() < deadline_s:
+    deadline_s = time.monotonic() + DISCOVERY_TIMEOUT_S
+    while mask.publisher.get_subscription_count() < subscriber_count and time.monotonic() < deadline_s:
         time.sleep(0.05)
     # The first mask may have preceded the discovery of its subscriber.
     mask.invalidate_mask()
