@@ -118,6 +118,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A station stayed `catching_up`, and named nobody](catching-up-names-nobody.md)
 - [One condition for a claim of completeness](claim-condition.md)
 - [Claims that travelled ahead of their manifest](claims-ahead-of-manifest.md)
+- [A clash of enrolments withheld an unrelated retraction](clash-withholds-retraction.md)
 - [A corrected clock confirmed an intent that no station had heard of](clock-correction-confirms-intent.md)
 - [A step back of the clock extended a dead satellite's lease](clock-step-extends-renewed-lease.md)
 - [A carrier that could not deliver kept an upload for ever](confirmation-is-not-progress.md)
@@ -143,6 +144,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A distant correction left no mark](distant-correction-leaves-no-mark.md)
 - [Intact packed copies that were never used again](dropped-packs.md)
 - [An intent for a named area left out the hazards at its edge](edge-of-named-area-is-not-served.md)
+- [Two manifests with one number never met](equal-manifest-numbers.md)
 - [Equal values hid the newest scan](equal-values-hide-newest-scan.md)
 - [An eviction cut a download short](eviction-cuts-download-short.md)
 - [The examples said "enter", and then listed only some hazards](example-omits-hazards.md)
@@ -230,6 +232,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [After a step of the clocks, an origin on a lasting link never heard of a save](retired-receipt-is-not-announced-again.md)
 - [A comparison waited for a retired receipt](retired-receipt-stays-awaited.md)
 - [Retracted corrections displaced the mark of a valid one](retracted-corrections-displace-mark.md)
+- [A retracted period hid the captures of another robot with the same index](retraction-hides-displaced-robot.md)
 - [A retraction hides other summaries from `known`](retraction-hides-other-summaries.md)
 - [A revised plan cleared or hid alerts](revision-clears-alerts.md)
 - [A revised plan overbooked a station's only antenna](revision-overbooks-antenna.md)

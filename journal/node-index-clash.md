@@ -11,16 +11,13 @@ Found by the second core tester, a model, on real processes of 0.3.0.
 Renaming a repeated name to `NAME (index N)` had the first effect too.
 
 **Fix.** A member lists the nodes that it has *displaced*, each with its name and keys. An envelope, a signed row or a group of such a key verifies under that name. A pull from a directory or
-station that still has the loser's entry adds it to a manifest that 0.3.0 has merged. A retracted period carries its source's name, and applies only while that node owns the index. A pull also
-marks the loser's periods as undone, for nodes of 0.3.0, and lists them. `replace-key --undo` cannot return to a displaced node's key.
+station that still has the loser's entry adds it to a manifest that 0.3.0 has merged. A retracted period carries its source's name, and
+[applies only to that node](retraction-hides-displaced-robot.md). `replace-key --undo` cannot return to a displaced node's key.
 
 | Option | Why not |
 | --- | --- |
 | Random indexes, which cannot clash | An index is 16 bits of every alias, and a position in the manifest's pages. |
 | Accept any source name from a replaced key | A stolen key could then sign for every robot. |
-
-**Not fixed.** Items carry an alias and no name, so a period cannot tell the two nodes' observations apart. The winner's periods and cutoff also hide the loser's captures of that time,
-and the loser's own must be retracted by id. `retracted_period_does_not_apply_to_the_displaced_node` is marked as expected to fail.
 
 **Tests.** `cairn-operator/tests/operator/clashes.rs`.
 

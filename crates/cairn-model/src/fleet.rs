@@ -10,7 +10,7 @@ use rstar::{AABB, RTree};
 use serde::{Deserialize, Serialize};
 
 use crate::Timestamp;
-use crate::alias::Alias;
+use crate::alias::{Alias, StreamId};
 use crate::grid::{Cell, Region, Resolution};
 use crate::item::Item;
 use crate::query_area::compute_search_region;
@@ -147,6 +147,11 @@ impl FromIterator<Area> for Areas {
 pub struct Retractions {
     pub id_prefixes: BTreeSet<u64>,
     pub periods: Vec<(NodeId, Range<Timestamp>)>,
+    /// The periods of nodes that share their index with another, each with the `source` of its node's headers. A table of
+    /// headers leaves out only `periods`, because it must get a header to learn its source.
+    pub contested_periods: Vec<(NodeId, String, Range<Timestamp>)>,
+    /// The `source` of each stream that has the index of a contested period, and of which the node has stored a header.
+    pub stream_sources: BTreeMap<StreamId, String>,
     /// By station whose revocation is undone: the number of the manifest that undid it.
     pub readmission_numbers: BTreeMap<NodeId, u64>,
 }
@@ -157,9 +162,23 @@ impl Retractions {
     }
 
     pub fn matches_capture(&self, id_prefix: u64, alias: Alias, captured_at: Timestamp) -> bool {
-        let source = alias.stream.source();
         self.id_prefixes.contains(&id_prefix)
-            || self.periods.iter().any(|(node, period)| *node == source && period.contains(&captured_at))
+            || self.iter_periods(alias.stream).any(|period| period.contains(&captured_at))
+    }
+
+    /// Returns the retracted periods of `stream`. Until its source is known, those are the periods of all nodes with its index.
+    pub fn iter_periods(&self, stream: StreamId) -> impl Iterator<Item = &Range<Timestamp>> {
+        let periods = self.periods.iter().filter(move |(node, _)| *node == stream.source());
+        let contested = self.contested_periods.iter().filter(move |(node, name, _)| {
+            *node == stream.source() && self.stream_sources.get(&stream).is_none_or(|source| source == name)
+        });
+        periods.map(|(_, period)| period).chain(contested.map(|(_, _, period)| period))
+    }
+
+    /// Returns whether the periods of `stream` depend on an entry that `stream_sources` lacks.
+    pub fn lacks_source(&self, stream: StreamId) -> bool {
+        self.contested_periods.iter().any(|(node, ..)| *node == stream.source())
+            && !self.stream_sources.contains_key(&stream)
     }
 }
 

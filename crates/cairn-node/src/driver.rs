@@ -9,8 +9,8 @@ use cairn_core::Node;
 use cairn_core::driver::{Action, Event, RequestError, RequestId, Transfer};
 use cairn_core::status::DriverReport;
 use cairn_model::Timestamp;
-use cairn_model::alias::AliasSet;
-use cairn_model::fleet::{NodeId, Role};
+use cairn_model::alias::{AliasSet, StreamId};
+use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::geometry::estimate_cell_count;
 use cairn_model::storage::Transaction;
 use cairn_store::StoreError;
@@ -100,6 +100,7 @@ impl Driver {
             replies: HashMap::new(),
             next_request: 0,
         };
+        driver.identify_streams();
         driver.update_superseded_pages();
         driver.perform_actions();
         driver.update_area_intents();
@@ -185,11 +186,31 @@ impl Driver {
         if matches!(event, Event::Committed { is_durable: true }) {
             self.received_manifest.finish_commit();
         }
+        self.record_streams(&event);
         self.node.handle_event(self.handle.now(), event);
         let pages = self.node.poll_membership_pages();
         if !pages.is_empty() {
             pages.into_iter().for_each(|action| self.perform_action(action));
             self.apply_operator_changes();
+        }
+    }
+
+    /// Completes the retractions for the streams that `event` has added to the store, before the state machine decides on them.
+    fn record_streams(&mut self, event: &Event) {
+        match event {
+            Event::Stored { item, is_complete: true, .. } => self.assembler.record_stream(item.alias.stream),
+            Event::HeadersWritten { result: Some(written), .. } => {
+                written.headers.iter().for_each(|word| self.assembler.record_stream(StreamId(word.stream)));
+            }
+            Event::Tick => {}
+            _ => return,
+        }
+        self.identify_streams();
+    }
+
+    fn identify_streams(&mut self) {
+        if self.assembler.identify_streams(&self.handle.store) {
+            self.apply_fleet(self.assembler.get_fleet());
         }
     }
 
@@ -415,12 +436,10 @@ impl Driver {
         if fleet.is_some() || plan.is_some() {
             self.update_snapshot(|snapshot, _| snapshot.operator_pages = self.assembler.get_pages());
         }
-        if let Some(fleet) = fleet {
-            let number = self.assembler.get_manifest_number();
-            tracing::info!(manifest_number = number, "applied manifest pages");
-            self.handle.store.set_fleet(fleet.clone());
-            self.update_snapshot(|snapshot, _| (snapshot.fleet, snapshot.manifest_number) = (fleet.clone(), number));
-            self.handle_event(Event::FleetChanged { fleet });
+        if fleet.is_some() {
+            tracing::info!(manifest_number = self.assembler.get_manifest_number(), "applied manifest pages");
+            self.assembler.identify_streams(&self.handle.store);
+            self.apply_fleet(self.assembler.get_fleet());
             self.update_superseded_pages();
             self.update_area_intents();
             self.prepare_areas();
@@ -432,6 +451,13 @@ impl Driver {
             self.update_snapshot(|snapshot, _| (snapshot.plan, snapshot.plan_number) = (plan.clone(), number));
             self.handle_event(Event::PlanChanged { plan });
         }
+    }
+
+    fn apply_fleet(&mut self, fleet: Arc<Fleet>) {
+        let number = self.assembler.get_manifest_number();
+        self.handle.store.set_fleet(fleet.clone());
+        self.update_snapshot(|snapshot, _| (snapshot.fleet, snapshot.manifest_number) = (fleet.clone(), number));
+        self.handle_event(Event::FleetChanged { fleet });
     }
 
     /// A superseded page can arrive without any transaction, so it is saved here too.

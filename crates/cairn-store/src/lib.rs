@@ -42,6 +42,7 @@ mod scrub;
 mod segments;
 mod space;
 mod store;
+mod stream_sources;
 mod upgrade;
 mod volume;
 mod writer;

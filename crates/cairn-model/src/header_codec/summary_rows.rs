@@ -71,8 +71,9 @@ impl Summary {
     pub fn is_retracted(&self, retractions: &Retractions) -> bool {
         let first_prefix = u64::from(self.id_prefix) << 48;
         retractions.id_prefixes.range(first_prefix..=first_prefix | u64::MAX >> 16).next().is_some()
-            || retractions.periods.iter().any(|(source, period)| {
-                *source == self.alias.stream.source()
+            // A summary names no source, and counting a retracted one only lowers the estimate of recall.
+            || retractions.iter_periods(self.alias.stream).any(|period| {
+                !retractions.lacks_source(self.alias.stream)
                     && period.start <= self.captured_at
                     && self.captured_at.saturating_sub(SUMMARY_TIME_STEP_MS - 1) < period.end
             })

@@ -25,11 +25,16 @@ use super::problem::{ApiError, ApiResult};
     responses((status = 200, description = "One page", body = Page)))]
 pub async fn list_observations(api: Api, Parameters(parameters): Parameters<ListParameters>) -> ApiResult<Response> {
     let snapshot = api.node.get_snapshot();
+    // The store selects a source by its node index.
+    let (shared_source, source) = match parameters.source {
+        Some(name) if api.node.keyring.is_index_shared(&name) => (Some(name), None),
+        source => (None, source),
+    };
     let filter = ListingFilter {
         bounds: parse_parameter("bbox", parameters.bbox, |text| convert_bbox(&parse_numbers(text)?))?,
         captured_at: parse_parameter("datetime", parameters.datetime, parse_interval)?,
         kinds: Vec::from_iter(parameters.kind),
-        source: parse_parameter("source", parameters.source, |name| find_node(&snapshot.fleet, name))?,
+        source: parse_parameter("source", source, |name| find_node(&snapshot.fleet, name))?,
     };
     let limit = parameters.limit.unwrap_or(DEFAULT_PAGE_SIZE);
     if !(1..=MAX_PAGE_SIZE).contains(&limit) {
@@ -45,10 +50,13 @@ pub async fn list_observations(api: Api, Parameters(parameters): Parameters<List
     let now = api.node.now();
     let read_page = move |store: &Store| {
         let cursor = parameters.cursor.map_or(Ok(0), |text| resolve_cursor(store, &text))?;
-        let page = match &parameters.area {
+        let mut page = match &parameters.area {
             Some(name) => list_area(store, &snapshot.fleet, name, filter, cursor, limit)?,
             None => store.list_observations(&filter, cursor, limit)?,
         };
+        if let Some(name) = &shared_source {
+            page.envelopes.retain(|envelope| envelope.header().metadata.source == *name);
+        }
         let resume_cursor = format_listing_cursor(store, page.next_cursor)?;
         let retracted = page.envelopes.iter().filter(|envelope| is_retracted(&snapshot.fleet, envelope));
         let ids = page.envelopes.iter().map(|envelope| envelope.id());

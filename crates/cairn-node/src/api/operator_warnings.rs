@@ -24,7 +24,10 @@ pub fn list_operator_warnings(snapshot: &Snapshot, node: NodeId, now: Timestamp)
         );
     }
     let is_station = fleet.get_role(node) == Some(Role::Station);
-    for (source, period) in &fleet.retractions.periods {
+    let contested = fleet.retractions.contested_periods.iter();
+    let owned = contested.filter(|(source, name, _)| fleet.nodes[source.index()].name == *name);
+    let periods = fleet.retractions.periods.iter().map(|(source, period)| (source, period));
+    for (source, period) in periods.chain(owned.map(|(source, _, period)| (source, period))) {
         if period.contains(&now) && fleet.get_role(*source).is_some() && (is_station || *source == node) {
             let (source, end) = (get_node_name(fleet, *source), format_time(period.end));
             warnings.push(format!("everything that {source:?} captures until {end} is retracted"));

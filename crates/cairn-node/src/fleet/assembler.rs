@@ -1,14 +1,16 @@
 //! Turns operator records, in any order, into the fleet and the plan of one node.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use cairn_model::alias::StreamId;
 use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::plan::ContactPlan;
 use cairn_model::record::{Audience, Record, RecordKind};
+use cairn_store::{Store, StoreError};
 
 use super::files::replace_file;
 use super::pages::{FileVersion, Section, decode_record_file, encode_record_file, read_optional_record_file};
@@ -24,6 +26,8 @@ pub struct Assembler {
     plan: Arc<ContactPlan>,
     is_fleet_stale: bool,
     is_plan_stale: bool,
+    /// Whether the store may have a stream whose source the fleet's retractions lack.
+    are_sources_stale: bool,
     /// The core stores only the newest version of a page, so the superseded pages that are in force have their own file.
     superseded_path: PathBuf,
     /// The content of that file.
@@ -59,6 +63,7 @@ impl Assembler {
             plan: Arc::new(plan),
             is_fleet_stale: false,
             is_plan_stale: false,
+            are_sources_stale: true,
             superseded_path,
             saved_pages,
         })
@@ -152,7 +157,39 @@ impl Assembler {
             previous_areas.get(&area.name).copied().filter(|other| other.geometry == area.geometry).unwrap_or(area)
         });
         fleet.areas = areas.cloned().collect();
+        fleet.retractions.stream_sources.clone_from(&self.fleet.retractions.stream_sources);
+        self.are_sources_stale = true;
         Ok(fleet)
+    }
+
+    /// Notes that the store has gained a header or a whole payload of `stream`.
+    pub fn record_stream(&mut self, stream: StreamId) {
+        self.are_sources_stale |= self.fleet.retractions.lacks_source(stream);
+    }
+
+    /// Reads the sources that the fleet's retractions lack from `store`, and returns whether the fleet has changed. It reads
+    /// nothing unless a period is retracted for an index that two nodes have. After an error, the next call tries again.
+    pub fn identify_streams(&mut self, store: &Store) -> bool {
+        let known_count = self.fleet.retractions.stream_sources.len();
+        if self.are_sources_stale {
+            let result = self.read_stream_sources(store);
+            self.are_sources_stale =
+                result.inspect_err(|error| tracing::error!(%error, "cannot read the source of a stream")).is_err();
+        }
+        self.fleet.retractions.stream_sources.len() > known_count
+    }
+
+    fn read_stream_sources(&mut self, store: &Store) -> Result<(), StoreError> {
+        for node in BTreeSet::from_iter(self.fleet.retractions.contested_periods.iter().map(|(node, ..)| *node)) {
+            for stream in store.list_streams(node)? {
+                if self.fleet.retractions.lacks_source(stream)
+                    && let Some(source) = store.read_stream_source(stream)?
+                {
+                    Arc::make_mut(&mut self.fleet).retractions.stream_sources.insert(stream, source);
+                }
+            }
+        }
+        Ok(())
     }
 
     pub fn get_fleet(&self) -> Arc<Fleet> {

@@ -54,6 +54,14 @@ impl Keyring {
         texts.filter_map(|text| text.parse().ok()).collect()
     }
 
+    /// Returns whether a node with `name` shares its index with a node of another name.
+    pub fn is_index_shared(&self, name: &str) -> bool {
+        let has_source = |member: &MemberEntry| {
+            member.displaced.iter().any(|displaced| displaced.name == name || member.name == name)
+        };
+        self.peers.read().iter().any(|peer| has_source(&peer.entry))
+    }
+
     /// Returns the node that `certificate` names, if it may have a link. The caller has verified the chain to the CA.
     ///
     /// A key that the manifest lacks is accepted: the CA certified it, so it is from a manifest that is still to arrive.

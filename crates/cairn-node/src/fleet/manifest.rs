@@ -183,7 +183,8 @@ pub struct Retraction {
 }
 
 /// A [`Retraction`] as it is signed. Tags 1 to 4 and 6 are those of the [`RetractionTarget`] while it is in force. An undone
-/// one has its target in `undone`, so the first release reads it as an empty period.
+/// one has its target in `undone`, so the first release reads it as an empty period. The period of a displaced node is in
+/// `displaced`, because releases up to 0.3.0 would apply it to the owner of the index.
 #[derive(Clone, Message)]
 struct RetractionEntry {
     #[prost(bytes = "bytes", tag = "1")]
@@ -198,25 +199,29 @@ struct RetractionEntry {
     undone: Option<RetractionTarget>,
     #[prost(string, tag = "6")]
     source_name: String,
+    #[prost(message, optional, tag = "7")]
+    displaced: Option<RetractionTarget>,
     #[prost(uint64, tag = "15")]
     change_number: u64,
 }
 
 impl RetractionEntry {
-    fn from_retraction(retraction: &Retraction) -> Self {
+    fn from_retraction(retraction: &Retraction, manifest: &Manifest) -> Self {
         let Retraction { target, is_undone, change_number } = retraction.clone();
         if is_undone {
             return Self { undone: Some(target), change_number, ..Self::default() };
+        } else if manifest.is_source_displaced(&target) {
+            return Self { displaced: Some(target), change_number, ..Self::default() };
         }
         let RetractionTarget { id, source, start_at, end_at, source_name } = target;
-        Self { id, source, start_at, end_at, source_name, undone: None, change_number }
+        Self { id, source, start_at, end_at, source_name, change_number, ..Self::default() }
     }
 
     fn into_retraction(self) -> Retraction {
-        let Self { id, source, start_at, end_at, source_name, undone, change_number } = self;
+        let Self { id, source, start_at, end_at, source_name, undone, displaced, change_number } = self;
         let is_undone = undone.is_some();
         Retraction {
-            target: undone.unwrap_or(RetractionTarget { id, source, start_at, end_at, source_name }),
+            target: undone.or(displaced).unwrap_or(RetractionTarget { id, source, start_at, end_at, source_name }),
             is_undone,
             change_number,
         }
@@ -361,7 +366,8 @@ impl Manifest {
     /// Returns the page bodies of each section.
     pub fn encode_sections(&self) -> [(Section, Vec<Vec<u8>>); 4] {
         let area_pages = split_by_size(&self.areas, AREA_PAGE_BYTES, Message::encoded_len);
-        let retractions: Vec<_> = self.retractions.iter().map(RetractionEntry::from_retraction).collect();
+        let retractions: Vec<_> =
+            self.retractions.iter().map(|retraction| RetractionEntry::from_retraction(retraction, self)).collect();
         [
             (Section::Members, self.members.chunks(MEMBERS_PER_PAGE).map(encode_list).collect()),
             (Section::Settings, vec![self.settings.encode_to_vec()]),
@@ -413,12 +419,21 @@ impl Manifest {
         for Retraction { target: entry, .. } in self.retractions.iter().filter(|retraction| !retraction.is_undone) {
             if let Some(prefix) = entry.id.first_chunk() {
                 retractions.id_prefixes.insert(u64::from_be_bytes(*prefix));
-            } else if !self.is_source_displaced(entry) {
-                retractions.periods.push((NodeId(entry.source.try_into()?), entry.start_at..entry.end_at));
+                continue;
+            }
+            let (source, period) = (NodeId(entry.source.try_into()?), entry.start_at..entry.end_at);
+            match self.members.get(source.index()) {
+                Some(member) => member.add_period(source, &entry.source_name, period, &mut retractions),
+                None => retractions.periods.push((source, period)),
             }
         }
         for (member, index) in self.members.iter().zip(0..) {
-            retractions.periods.extend(member.revoked_from.map(|cutoff| (NodeId(index), cutoff..Timestamp::MAX)));
+            let displaced = member.displaced.iter().map(|entry| (&entry.name, entry.revoked_from));
+            for (name, cutoff) in displaced.chain([(&member.name, member.revoked_from)]) {
+                if let Some(cutoff) = cutoff {
+                    member.add_period(NodeId(index), name, cutoff..Timestamp::MAX, &mut retractions);
+                }
+            }
             if member.revoked_from.is_none() && member.revocation_number > 0 && member.to_member().role == Role::Station
             {
                 retractions.readmission_numbers.insert(NodeId(index), member.revocation_number);

@@ -7,7 +7,7 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use cairn_model::Timestamp;
-use cairn_model::fleet::{Area, Role};
+use cairn_model::fleet::{Area, NodeId, Role};
 use cairn_model::value::Kind;
 use cairn_node::address::LinkAddress;
 use cairn_node::fleet::manifest::{Manifest, MemberEntry, Retraction, RetractionTarget};
@@ -61,20 +61,26 @@ impl Operator {
 
     /// Ends the links of `name`, and retracts its observations from `cutoff` on. Repeating it moves the cutoff.
     pub fn revoke_node(&mut self, name: &str, cutoff: Timestamp) -> Result<()> {
-        self.change_member(name, |member, number| {
-            if member.revoked_from.replace(cutoff) != Some(cutoff) {
-                member.revocation_number = number;
-            }
+        self.list_source_indexes(name)?;
+        self.change_manifest(|manifest, number| {
+            manifest.set_cutoff(name, Some(cutoff), number);
             Ok(())
         })
     }
 
     pub fn undo_revocation(&mut self, name: &str) -> Result<()> {
-        self.change_member(name, |member, number| {
-            ensure!(member.revoked_from.take().is_some(), "node {name:?} is not revoked");
-            member.revocation_number = number;
+        self.list_source_indexes(name)?;
+        self.change_manifest(|manifest, number| {
+            ensure!(manifest.set_cutoff(name, None, number), "node {name:?} is not revoked");
             Ok(())
         })
+    }
+
+    /// Returns at least one index. There are several if a node that has lost its index was enrolled again.
+    fn list_source_indexes(&self, name: &str) -> Result<Vec<NodeId>> {
+        let indexes = self.manifest.list_source_indexes(name);
+        ensure!(!indexes.is_empty(), "node {name:?} is not in the manifest");
+        Ok(indexes)
     }
 
     pub fn set_address(&mut self, name: &str, address: LinkAddress) -> Result<()> {
@@ -97,9 +103,9 @@ impl Operator {
     }
 
     pub fn retract_period(&mut self, source: &str, period: Range<Timestamp>) -> Result<()> {
-        let target = self.build_period_target(source, period)?;
+        let targets = self.build_period_targets(source, period)?;
         self.change_manifest(|manifest, number| {
-            set_retracted(manifest, [target], true, number);
+            set_retracted(manifest, targets, true, number);
             Ok(())
         })
     }
@@ -118,14 +124,21 @@ impl Operator {
 
     /// Removes `period` from the retracted periods of `source`. What they cover outside it stays retracted.
     pub fn undo_period_retraction(&mut self, source: &str, period: Range<Timestamp>) -> Result<()> {
-        let undone = self.build_period_target(source, period)?;
+        let targets = self.build_period_targets(source, period)?;
+        let undone = &targets[0];
         self.change_manifest(|manifest, number| {
             let overlaps = |target: &&RetractionTarget| {
-                let is_same_source = target.id.is_empty() && target.source == undone.source;
-                is_same_source && target.start_at < undone.end_at && undone.start_at < target.end_at
+                let is_same_source = |own: &RetractionTarget| {
+                    let is_owner = |target| !manifest.is_source_displaced(target);
+                    own.source == target.source && (target.source_name == source || (is_owner(own) && is_owner(target)))
+                };
+                target.id.is_empty()
+                    && targets.iter().any(is_same_source)
+                    && target.start_at < undone.end_at
+                    && undone.start_at < target.end_at
             };
             let overlapping: Vec<_> = manifest.iter_retracted().filter(overlaps).cloned().collect();
-            ensure!(!overlapping.is_empty(), "no retracted period overlaps {}", manifest.describe_retraction(&undone));
+            ensure!(!overlapping.is_empty(), "no retracted period overlaps {}", manifest.describe_retraction(undone));
             let mut remainders = Vec::new();
             for target in &overlapping {
                 remainders.push(RetractionTarget { end_at: undone.start_at, ..target.clone() });
@@ -138,13 +151,24 @@ impl Operator {
         })
     }
 
-    fn build_period_target(&self, source: &str, period: Range<Timestamp>) -> Result<RetractionTarget> {
+    /// Returns at least one target.
+    fn build_period_targets(&self, source: &str, period: Range<Timestamp>) -> Result<Vec<RetractionTarget>> {
         ensure!(!period.is_empty(), "the period does not end after it starts");
-        let node = self.manifest.find_node(source)?;
-        let is_robot = self.manifest.members[node.index()].to_member().role == Role::Robot;
-        ensure!(is_robot, "node {source:?} is not a robot, so it is the source of no observation");
-        let (source, source_name) = (node.0.into(), source.into());
-        Ok(RetractionTarget { id: Bytes::new(), source, source_name, start_at: period.start, end_at: period.end })
+        let mut indexes = self.list_source_indexes(source)?;
+        indexes.retain(|node| {
+            let owner = self.manifest.members[node.index()].to_member();
+            owner.name != source || owner.role == Role::Robot
+        });
+        ensure!(!indexes.is_empty(), "node {source:?} is not a robot, so it is the source of no observation");
+        let (start_at, end_at) = (period.start, period.end);
+        let build_target = |node: NodeId| RetractionTarget {
+            id: Bytes::new(),
+            source: node.0.into(),
+            source_name: source.into(),
+            start_at,
+            end_at,
+        };
+        Ok(indexes.into_iter().map(build_target).collect())
     }
 
     /// Allows puts to use the header formats up to `header_format`.
@@ -168,7 +192,7 @@ fn build_id_target(id: &[u8; 32]) -> RetractionTarget {
     RetractionTarget { id: Bytes::copy_from_slice(id), ..RetractionTarget::default() }
 }
 
-fn set_retracted(
+pub(super) fn set_retracted(
     manifest: &mut Manifest,
     targets: impl IntoIterator<Item = RetractionTarget>,
     is_retracted: bool,

@@ -11,12 +11,13 @@ use cairn_model::plan::ContactPlan;
 use cairn_model::record::{Audience, Record};
 use cairn_node::fleet::bundle::{CA_FILE, MANIFEST_FILE, PLAN_FILE};
 use cairn_node::fleet::files::replace_file;
-use cairn_node::fleet::manifest::{Manifest, format_time};
+use cairn_node::fleet::manifest::{Manifest, RetractionTarget};
 use cairn_node::fleet::pages::{PageSet, Section, read_record_file};
 use cairn_node::fleet::slices::{decode_slice, descends_from, get_first_page, is_plan_complete};
 use cairn_node::fleet::{HeldPages, abbreviate_list};
 
 use super::Operator;
+use super::changes::set_retracted;
 use crate::contacts::write_plan;
 
 #[derive(Debug, Default)]
@@ -27,8 +28,6 @@ pub struct PullReport {
     pub unpublished_changes: Vec<String>,
     /// Nodes that this directory enrolled with an index or a name that another node has. Their bundles are invalid.
     pub conflicting_names: Vec<String>,
-    /// The retracted periods and revocations of nodes that have lost their index, which do not apply to its owner.
-    pub dropped_retractions: Vec<String>,
     /// The directory's previous plan, if the station's plan did not descend from it.
     pub dropped_plan: Option<DroppedPlan>,
 }
@@ -99,7 +98,7 @@ impl Operator {
         };
         let conflicting = (0..local.members.len()).filter(is_conflicting);
         let conflicting_names = conflicting.map(|index| local.members[index].name.clone()).collect();
-        let dropped_retractions = undo_displaced_retractions(&mut merged, local, self.choose_manifest_number());
+        name_displaced_periods(&mut merged, local, self.choose_manifest_number());
         let unpublished_changes = remote.list_changes(&merged);
         if unpublished_changes.is_empty() {
             // The station's order of entries keeps its pages. An undo that it has missed changes no value, and must stay.
@@ -110,7 +109,6 @@ impl Operator {
             pulled_changes: local.list_changes(&merged),
             unpublished_changes,
             conflicting_names,
-            dropped_retractions,
             dropped_plan: None,
         };
         // With equal versions, the first page of a key is kept.
@@ -157,30 +155,15 @@ fn revoke_repeated_names(manifest: &mut Manifest, change_number: u64) {
     }
 }
 
-/// Undoes the retracted periods of the nodes that have lost their index in `merged`, because a node of release 0.3.0
-/// would apply them to its owner. Returns their descriptions, and those of such nodes' revocations in `local`.
-fn undo_displaced_retractions(merged: &mut Manifest, local: &Manifest, change_number: u64) -> Vec<String> {
-    let is_displaced = |index: usize| {
-        local.members.get(index).is_some_and(|member| {
-            let key = merged.members[index].keys.last();
-            member.name != merged.members[index].name && key.is_some_and(|key| !member.keys.contains(key))
-        })
-    };
-    let local_periods =
-        local.iter_retracted().filter(|target| target.id.is_empty() && is_displaced(target.source as usize));
-    let named_periods = merged.iter_retracted().filter(|target| merged.is_source_displaced(target));
-    let targets: HashSet<_> = local_periods.chain(named_periods).cloned().collect();
-    let revoked = local.members.iter().enumerate().filter(|(index, _)| is_displaced(*index));
-    let mut descriptions: Vec<_> = revoked
-        .filter_map(|(_, member)| {
-            Some(format!("the captures of {:?} from {} on", member.name, format_time(member.revoked_from?)))
-        })
-        .collect();
-    for retraction in
-        merged.retractions.iter_mut().filter(|retraction| !retraction.is_undone && targets.contains(&retraction.target))
-    {
-        (retraction.is_undone, retraction.change_number) = (true, change_number);
-        descriptions.push(local.describe_retraction(&retraction.target));
+/// Adds the source's name to those periods of `local` that a release up to 0.3.0 has retracted, and whose node has lost its
+/// index in `merged`. Without it, they would apply to the owner of the index.
+fn name_displaced_periods(merged: &mut Manifest, local: &Manifest, change_number: u64) {
+    for target in local.iter_retracted().filter(|target| target.id.is_empty() && target.source_name.is_empty()) {
+        let Some(member) = local.members.get(target.source as usize) else { continue };
+        let named = RetractionTarget { source_name: member.name.clone(), ..target.clone() };
+        if merged.is_source_displaced(&named) {
+            set_retracted(merged, [target.clone()], false, change_number);
+            set_retracted(merged, [named], true, change_number);
+        }
     }
-    descriptions
 }

@@ -6,8 +6,14 @@ use cairn_model::fleet::{NodeId, Role};
 use cairn_model::header_block::BlockKey;
 use cairn_model::header_codec::{Group, Part};
 use cairn_model::observation::{DEFAULT_MEDIA_TYPE, Header, Metadata};
-use cairn_node::fleet::{Bundle, HeldPages};
+use cairn_model::record::{Audience, Record};
+use cairn_node::fleet::certificates::read_key;
+use cairn_node::fleet::files::replace_file;
+use cairn_node::fleet::manifest::RetractionTarget;
+use cairn_node::fleet::pages::{FileVersion, Section, encode_record_file};
+use cairn_node::fleet::{Bundle, HeldPages, Keyring};
 use cairn_operator::{Operator, PullReport};
+use prost::Message;
 use tempfile::TempDir;
 
 use crate::assert_error;
@@ -16,6 +22,7 @@ use crate::bundles::{apply_records, build_enrolment, create_fleet, load_bundle};
 
 const CLASHING_NODE: NodeId = NodeId(3);
 const CAPTURED_AT: i64 = 5000;
+const PERIOD: std::ops::Range<i64> = 0..2 * CAPTURED_AT;
 
 /// `current` has enrolled `rover`, and `backup` has enrolled `scout`.
 struct Clash {
@@ -73,9 +80,13 @@ fn check_observations(station: &Bundle, robot: &Bundle) {
     }
 }
 
-fn is_retracted(station: &Bundle) -> bool {
-    let alias = Alias { stream: StreamId::new(CLASHING_NODE, 1), sequence: 0 };
-    station.assembler.get_fleet().retractions.matches_capture(0, alias, CAPTURED_AT)
+/// Returns which of rover and scout have their capture retracted on `station`, once it has stored a header of each.
+fn list_retracted_sources(station: &Bundle) -> Vec<&'static str> {
+    let mut retractions = station.assembler.get_fleet().retractions.clone();
+    let streams = [("rover", 1), ("scout", 2)].map(|(name, nonce)| (StreamId::new(CLASHING_NODE, nonce), name));
+    retractions.stream_sources.extend(streams.map(|(stream, name)| (stream, name.into())));
+    let is_retracted = |stream| retractions.matches_capture(0, Alias { stream, sequence: 0 }, CAPTURED_AT);
+    streams.into_iter().filter(|(stream, _)| is_retracted(*stream)).map(|(_, name)| name).collect()
 }
 
 #[test]
@@ -118,25 +129,70 @@ fn pull_restores_the_name_that_an_earlier_release_has_dropped() {
 }
 
 #[test]
-fn retracted_period_of_the_displaced_node_does_not_apply_to_the_other() {
-    let mut clash = Clash::create();
-    clash.backup.retract_period("scout", 0..2 * CAPTURED_AT).unwrap();
-    let mut merging_station = load_bundle(&clash.current, "station");
-    apply_records(&mut merging_station, &clash.backup.list_records());
-    assert!(!is_retracted(&merging_station));
-    let (station, pulled, report, _directories) = clash.pull_backup();
-    assert!(!is_retracted(&station));
-    assert_eq!(pulled.get_manifest().iter_retracted().count(), 0);
-    assert!(report.dropped_retractions.len() == 1 && report.dropped_retractions[0].contains("\"scout\""), "{report:?}");
+fn period_or_cutoff_of_one_node_retracts_only_its_own_captures_until_it_is_undone() {
+    for (name, is_revocation) in [("rover", false), ("rover", true), ("scout", false), ("scout", true)] {
+        let mut clash = Clash::create();
+        let operator = if name == "rover" { &mut clash.current } else { &mut clash.backup };
+        if is_revocation { operator.revoke_node(name, 0) } else { operator.retract_period(name, PERIOD) }.unwrap();
+        let mut merging_station = load_bundle(&clash.current, "station");
+        apply_records(&mut merging_station, &clash.backup.list_records());
+        assert_eq!(list_retracted_sources(&merging_station), [name]);
+        let (mut station, mut pulled, _, _directories) = clash.pull_backup();
+        assert_eq!(list_retracted_sources(&station), [name]);
+        // A table of headers would otherwise leave out those of both nodes.
+        assert_eq!(station.assembler.get_fleet().retractions.periods, []);
+
+        let other_name = if name == "rover" { "scout" } else { "rover" };
+        assert_error(pulled.undo_period_retraction(other_name, PERIOD), "no retracted period overlaps");
+        if is_revocation { pulled.undo_revocation(name) } else { pulled.undo_period_retraction(name, PERIOD) }.unwrap();
+        for station in [&mut station, &mut merging_station] {
+            apply_records(station, &pulled.list_records());
+            assert_eq!(list_retracted_sources(station), [""; 0]);
+            assert_eq!(station.assembler.get_pages().get_superseded_pages(), []);
+        }
+    }
 }
 
-/// A retracted period matches an alias and a time, and both nodes' aliases have one index.
+/// The fields of a page of retractions that release 0.3.0 reads as a period.
+#[derive(prost::Message)]
+struct EarlierRetractions {
+    #[prost(message, repeated, tag = "1")]
+    entries: Vec<RetractionTarget>,
+}
+
 #[test]
-#[should_panic(expected = "the period of rover hides scout")]
-fn retracted_period_does_not_apply_to_the_displaced_node() {
-    let mut clash = Clash::create();
-    clash.current.retract_period("rover", 0..2 * CAPTURED_AT).unwrap();
-    let envelope = sign_envelope(&load_bundle(&clash.backup, "scout"), "scout", 0);
-    let fleet = clash.pull_backup().0.assembler.get_fleet();
-    assert!(!fleet.retractions.contains(&envelope.to_item(&fleet)), "the period of rover hides scout");
+fn pull_hides_the_periods_of_the_displaced_node_from_earlier_releases() {
+    for source_name in ["scout", ""] {
+        let mut clash = Clash::create();
+        let source = CLASHING_NODE.0.into();
+        let target =
+            RetractionTarget { source, source_name: source_name.into(), end_at: PERIOD.end, ..Default::default() };
+        let (directory, page_key) = (clash.directories[1].path(), Section::Retractions.get_key(Audience::All, 0));
+        let key = read_key(&directory.join("operator.key")).unwrap();
+        let body = EarlierRetractions { entries: vec![target] }.encode_to_vec();
+        let page = Record::sign(page_key, 1, &body, &Keyring::new(key.clone(), key.verifying_key()));
+        let pages = clash.backup.list_manifest_records();
+        replace_file(
+            &directory.join("manifest.records"),
+            &encode_record_file(FileVersion::One, pages.iter().chain([&page])),
+        )
+        .unwrap();
+        clash.current.retract_ids(&[[1; 32]]).unwrap();
+
+        let (station, pulled, ..) = clash.pull_backup();
+        assert_eq!(list_retracted_sources(&station), ["scout"]);
+        let page = pulled.list_records().into_iter().find(|page| page.key == page_key).unwrap();
+        assert!(EarlierRetractions::decode(page.body()).unwrap().entries.iter().all(|entry| entry.end_at == 0));
+    }
+}
+
+#[test]
+fn period_of_a_displaced_node_that_is_enrolled_again_covers_both_its_indexes() {
+    let (mut station, mut pulled, _, _directories) = Clash::create().pull_backup();
+    std::fs::remove_dir_all(pulled.get_bundle_directory("scout")).unwrap();
+    pulled.add_nodes(vec![build_enrolment("scout", Role::Robot)]).unwrap();
+    pulled.retract_period("scout", PERIOD).unwrap();
+    apply_records(&mut station, &pulled.list_records());
+    assert_eq!(list_retracted_sources(&station), ["scout"]);
+    assert_eq!(station.assembler.get_fleet().retractions.periods, [(NodeId(4), PERIOD)]);
 }

@@ -162,9 +162,6 @@ pub fn pull_directory(directory: &Path, connection: &Connection) -> Result<()> {
             operator.get_bundle_directory(name).display()
         );
     }
-    for description in &report.dropped_retractions {
-        eprintln!("warning: {description} are not retracted, because that node has lost its index; retract them by id");
-    }
     if let Some(plan) = &report.dropped_plan {
         eprintln!(
             "warning: the station's plan has replaced the directory's plan {}; to restore that, run \

@@ -101,18 +101,27 @@ fn list_member_changes(previous: Option<&MemberEntry>, next: Option<&MemberEntry
                     changes
                         .push(format!("keep the observations of {:?} valid under the index of {name:?}", entry.name));
                 }
+                let earlier = previous.displaced.iter().find(|earlier| earlier.name == entry.name);
+                changes.extend(describe_revocation(
+                    &entry.name,
+                    earlier.and_then(|it| it.revoked_from),
+                    entry.revoked_from,
+                ));
             }
             if previous.address != *address {
                 changes.push(format!("change the address of {name:?} from {:?} to {address:?}", previous.address));
             }
         }
     }
-    if previous.and_then(|previous| previous.revoked_from) != next.revoked_from {
-        changes.push(match next.revoked_from {
-            Some(cutoff) => format!("revoke {name:?} with cutoff {}", format_time(cutoff)),
-            None => format!("undo the revocation of {name:?}"),
-        });
-    }
+    changes.extend(describe_revocation(name, previous.and_then(|previous| previous.revoked_from), next.revoked_from));
+}
+
+/// Returns `None` if the two cutoffs are equal.
+fn describe_revocation(name: &str, previous: Option<Timestamp>, next: Option<Timestamp>) -> Option<String> {
+    (previous != next).then(|| match next {
+        Some(cutoff) => format!("revoke {name:?} with cutoff {}", format_time(cutoff)),
+        None => format!("undo the revocation of {name:?}"),
+    })
 }
 
 fn describe_kind(entry: &KindEntry) -> String {

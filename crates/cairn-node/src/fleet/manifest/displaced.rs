@@ -1,9 +1,13 @@
 //! Nodes that two copies of the operator's directory have enrolled with one index.
 //!
 //! One of them keeps the index, and the other is *displaced*: it gets no more links. Its observations keep their aliases,
-//! and still verify under its own name and keys.
+//! and still verify under its own name and keys. Its retracted periods and its cutoff stay its own.
+
+use std::ops::Range;
 
 use bytes::Bytes;
+use cairn_model::Timestamp;
+use cairn_model::fleet::{NodeId, Retractions};
 use prost::Message;
 
 use super::{Manifest, MemberEntry, RetractionTarget};
@@ -14,6 +18,11 @@ pub struct DisplacedEntry {
     pub name: String,
     #[prost(bytes = "bytes", repeated, tag = "2")]
     pub keys: Vec<Bytes>,
+    /// This and `revocation_number` are as in [`MemberEntry`].
+    #[prost(int64, optional, tag = "3")]
+    pub revoked_from: Option<Timestamp>,
+    #[prost(uint64, tag = "15")]
+    pub revocation_number: u64,
 }
 
 impl MemberEntry {
@@ -38,20 +47,76 @@ impl MemberEntry {
     /// Adds `other`, which has this index, and the nodes that it has displaced, except those with this node's name.
     pub(super) fn add_displaced(&mut self, other: &Self) {
         let own_keys = other.keys.iter().filter(|key| other.find_displaced_name(key).is_none());
-        let own = DisplacedEntry { name: other.name.clone(), keys: own_keys.cloned().collect() };
-        for added in other.displaced.iter().chain([&own]).filter(|entry| entry.name != self.name) {
-            for key in &added.keys {
-                match self.displaced.iter_mut().find(|entry| entry.name == added.name) {
-                    Some(entry) if entry.keys.contains(key) => {}
-                    Some(entry) => entry.keys.push(key.clone()),
-                    None => self.displaced.push(DisplacedEntry { name: added.name.clone(), keys: vec![key.clone()] }),
-                }
+        let Self { revoked_from, revocation_number, .. } = *other;
+        let own = DisplacedEntry {
+            name: other.name.clone(),
+            keys: own_keys.cloned().collect(),
+            revoked_from,
+            revocation_number,
+        };
+        for added in
+            other.displaced.iter().chain([&own]).filter(|entry| entry.name != self.name && !entry.keys.is_empty())
+        {
+            match self.displaced.iter_mut().find(|entry| entry.name == added.name) {
+                Some(entry) => entry.merge_entry(added),
+                None => self.displaced.push(added.clone()),
             }
+        }
+    }
+
+    /// Adds `period` of the node `name`, which has or had this entry's `index`, to `retractions`. An empty `name` is the owner.
+    pub(super) fn add_period(
+        &self,
+        index: NodeId,
+        name: &str,
+        period: Range<Timestamp>,
+        retractions: &mut Retractions,
+    ) {
+        let is_owner = name.is_empty() || self.has_name(name);
+        let names = self.displaced.iter().map(|entry| &entry.name).chain([&self.name]);
+        if names.clone().all(|other| self.has_name(other)) {
+            retractions.periods.extend(is_owner.then_some((index, period)));
+        } else {
+            let sources = names.filter(|other| if is_owner { self.has_name(other) } else { *other == name });
+            retractions.contested_periods.extend(sources.map(|source| (index, source.clone(), period.clone())));
         }
     }
 }
 
+impl DisplacedEntry {
+    fn merge_entry(&mut self, other: &Self) {
+        let added_keys: Vec<_> = other.keys.iter().filter(|key| !self.keys.contains(key)).cloned().collect();
+        self.keys.extend(added_keys);
+        (self.revocation_number, self.revoked_from) =
+            (self.revocation_number, self.revoked_from).max((other.revocation_number, other.revoked_from));
+    }
+}
+
 impl Manifest {
+    /// Returns the indexes that a node with `name` has, or has lost.
+    pub fn list_source_indexes(&self, name: &str) -> Vec<NodeId> {
+        let has_source =
+            |member: &MemberEntry| member.name == name || member.displaced.iter().any(|entry| entry.name == name);
+        self.members.iter().zip(0..).filter(|(member, _)| has_source(member)).map(|(_, index)| NodeId(index)).collect()
+    }
+
+    /// Sets the cutoff of each node with `name`, displaced or not. Returns whether any had another.
+    pub fn set_cutoff(&mut self, name: &str, cutoff: Option<Timestamp>, change_number: u64) -> bool {
+        let mut is_changed = false;
+        for member in &mut self.members {
+            let displaced = member.displaced.iter_mut();
+            let entries = displaced.map(|entry| (&entry.name, &mut entry.revoked_from, &mut entry.revocation_number));
+            for (entry_name, revoked_from, number) in
+                entries.chain([(&member.name, &mut member.revoked_from, &mut member.revocation_number)])
+            {
+                if entry_name == name && *revoked_from != cutoff {
+                    (*revoked_from, *number, is_changed) = (cutoff, change_number, true);
+                }
+            }
+        }
+        is_changed
+    }
+
     /// Returns whether `target` is a period of a node that has lost its index. It must not apply to the index's owner.
     pub fn is_source_displaced(&self, target: &RetractionTarget) -> bool {
         let member = self.members.get(target.source as usize);
