@@ -104,6 +104,14 @@ impl Incarnations {
         self.history.as_ref().and_then(|history| history.readmission_number).is_some_and(|known| known < number)
     }
 
+    /// Returns whether the station is catching up after a wipe, a rollback or an unnamed loss, and not merely new.
+    /// A wiped station has revoked nothing: its record differs from a new station's only by naming the earlier disk.
+    pub fn is_recovering_from_loss(&self) -> bool {
+        self.history.as_ref().is_some_and(|history| {
+            history.is_recovering && !(self.revoked.is_empty() && history.ancestry.is_first_start(history.loss_id))
+        })
+    }
+
     /// Keeps void what `previous`, an older record of the same station, had revoked. A rolled-back disk may not know.
     pub fn inherit_revocations(&mut self, previous: &Self) {
         let mut inherited: BTreeSet<_> = self.valid.iter().copied().collect();

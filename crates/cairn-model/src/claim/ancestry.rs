@@ -101,6 +101,12 @@ impl Ancestry {
         self.merge_disk(DiskVersions { disk_id: other.disk_id, known_through, versions: vec![version] });
     }
 
+    /// Returns whether `loss_id` stands for the first start of a station that has never had another disk.
+    pub(super) fn is_first_start(&self, loss_id: u64) -> bool {
+        // A start on an empty disk takes both ids from one nonce.
+        loss_id == self.disk_id && self.disks.iter().all(|disk| disk.disk_id == self.disk_id)
+    }
+
     /// Returns the fingerprints, or computes them from `disks` for an ancestry of release 0.3.0.
     fn list_fingerprints(&self) -> Vec<u32> {
         if let Some(fingerprints) = &self.fingerprints {
