@@ -237,11 +237,13 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A revised plan cleared or hid alerts](revision-clears-alerts.md)
 - [A revised plan overbooked a station's only antenna](revision-overbooks-antenna.md)
 - [The guard on revoking a robot's only peer counted unusable contacts](revocation-guard-unusable-contacts.md)
+- [The ROS bridge crashed at its exit](ros-crash-at-exit.md)
 - [The ROS bridge dropped messages silently](ros-lost-messages.md)
 - [The keepout mask was open over a hazard](ros-open-mask.md)
 - [A pause of the ROS bridge postdated messages without a stamp](ros-paused-bridge.md)
 - [A GPS receiver's clock misplaced ROS messages](ros-receiver-clock.md)
 - [A stop of the ROS bridge cut off a burst](ros-stop-in-a-burst.md)
+- [The watchdog gave up before the subscriber had its mask](ros-watchdog-gives-up.md)
 - [The ROS bridge signed hazards for the wrong ground](ros-wrong-position.md)
 - [`route_offset_m` drifted on a long edge](route-offset-on-long-edge.md)
 - [A repeated query stopped a satellite's relaying](satellite-query-stops-relaying.md)
