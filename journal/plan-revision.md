@@ -47,7 +47,7 @@ The duty cycle held for each plan, but seven revisions spliced together exceeded
 - An open contact with under 180 s left was dropped, so its air time and its antenna were booked again. The first fix missed that; the independent checker
   then refused a week because one station had two contacts at once. Windows now open only after such a contact.
 
-A week of daily revisions now passes that checker. With several antennas or feeder channels, and for robots' channels, a finishing contact is still not counted.
+A week of daily revisions now passes that checker. [A later fix](revision-overbooks-antenna.md) covers several antennas, and channels.
 
 ## Re-entry
 

@@ -8,4 +8,8 @@ Found by a developer, a model, in a unit test. It was the control of a test for 
 
 **Fix.** It takes them from the window. A plan without a previous one has the same bounds as before.
 
-**Tests.** `revision_waits_for_the_finishing_contact_of_one_antenna`, in `cairn-operator/src/choice/tests.rs`. `revision_waits_for_the_finishing_contacts_of_several_antennas` is expected to fail.
+**Several antennas, and channels.** That gap had another cause: a window cannot wait for one of several antennas, so finishing contacts were not counted at all.
+Each now holds an antenna of its station until it has slewed, and a feeder or robot channel of its satellite until it ends. Plans without a previous one do not change.
+
+**Tests.** In `cairn-operator/src/choice/tests.rs`: `revision_waits_for_the_finishing_contact_of_one_antenna`, `revision_waits_for_the_finishing_contacts_of_several_antennas` and
+`revision_waits_for_the_finishing_contacts_on_the_channels_of_a_satellite`.

@@ -25,7 +25,7 @@ fn sum_overlaps_s(contacts_s: &[Range<f64>], period_s: Range<f64>) -> f64 {
 }
 
 /// Returns whether `row`, of the previous plan, has begun, and has too little left to be a contact of the new one.
-fn is_finishing(problem: &Problem<'_>, row: &ContactRow) -> bool {
+pub(super) fn is_finishing(problem: &Problem<'_>, row: &ContactRow) -> bool {
     row.start_s < problem.period_s.start && row.end_s < problem.period_s.start + problem.limits.min_contact_s
 }
 
@@ -48,7 +48,7 @@ impl ReadyTimes {
         for row in problem.previous.iter().filter(|row| is_finishing(problem, row)) {
             for [site, satellite] in [[row.node_a, row.node_b], [row.node_b, row.node_a]] {
                 let is_station = times.stations.contains(&site);
-                // Which of several antennas or channels a contact has is not known.
+                // Of several antennas or channels, only one is taken. `SiteWindows::finishing` accounts for that.
                 if !is_station || problem.limits.station_antennas == 1 {
                     raise_time(&mut times.by_site, site, row.end_s + problem.limits.slew_s);
                 }

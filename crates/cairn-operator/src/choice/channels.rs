@@ -18,10 +18,16 @@ fn get_slots(window: &Window) -> std::ops::Range<usize> {
 }
 
 impl ChannelLoads {
-    /// `booked` has each robot's contacts.
+    /// `booked` has each robot's contacts. The finishing ones of the previous plan take channels too.
     pub fn new(table: &WindowTable, channel_count: usize, booked: &[Vec<Window>]) -> Self {
         let counts = table.satellites.iter().map(|_| vec![0; (table.duration_s / SLOT_S + 1) as usize]).collect();
         let mut loads = Self { counts, air_time_s: vec![0.0; table.satellites.len()], channel_count };
+        for contact in table.robots.iter().flat_map(|robot| &robot.finishing) {
+            let end_s = contact.end_s.min(table.duration_s);
+            if end_s > 0 && contact.satellite < table.satellites.len() {
+                loads.add_contacts(&[Window { end_s, ..*contact }]);
+            }
+        }
         booked.iter().for_each(|contacts| loads.add_contacts(contacts));
         loads
     }

@@ -36,6 +36,8 @@ struct Scheduler<'a> {
     /// By satellite, sorted by start time.
     feeders: Vec<Vec<Feeder>>,
     longest_feeder_s: i32,
+    /// By satellite: the finishing contacts of the previous plan, each with its station.
+    finishing_feeders: Vec<Vec<(usize, Window)>>,
     /// By satellite: its share of the robots' traffic, times the number of satellites.
     traffic_weights: Vec<f64>,
     /// The value of one bit that waits one second less.
@@ -53,12 +55,21 @@ pub(super) fn schedule_stations(
     let total_bits = sizes_bits.iter().sum::<f64>().max(1.0);
     let antenna_count = problem.limits.station_antennas;
     let antenna_time_s = (table.stations.len() * antenna_count) as f64 * f64::from(table.duration_s);
+    let mut finishing_feeders = vec![Vec::new(); table.satellites.len()];
+    for (station, site) in table.stations.iter().enumerate() {
+        for contact in &site.finishing {
+            if let Some(feeders) = finishing_feeders.get_mut(contact.satellite) {
+                feeders.push((station, *contact));
+            }
+        }
+    }
     let mut scheduler = Scheduler {
         problem,
         table,
         batches: batches.to_vec(),
         feeders: vec![Vec::new(); table.satellites.len()],
         longest_feeder_s: 0,
+        finishing_feeders,
         traffic_weights: sizes_bits
             .iter()
             .map(|size| MIN_TRAFFIC_SHARE + size / total_bits * batches.len() as f64)
@@ -127,14 +138,19 @@ impl Scheduler<'_> {
     }
 
     /// Returns whether the satellite has a channel for `feeder`, and its antenna has time between the contacts `booked`.
-    fn is_free(&self, Feeder { contact, station, .. }: &Feeder, booked: &[Window]) -> bool {
+    fn is_free(&self, Feeder { contact, station, antenna, .. }: &Feeder, booked: &[Window]) -> bool {
         let slew_s = self.problem.limits.get_slew_s();
         let next = booked.get(booked.partition_point(|other| other.end_s + slew_s <= contact.start_s));
         let started = self.get_feeders_from(contact.satellite, contact.start_s).iter();
         let started = started.take_while(|other| other.contact.start_s < contact.end_s);
-        let mut concurrent = started.filter(|other| other.contact.overlaps(contact)).zip(1..);
-        next.is_none_or(|next| next.start_s >= contact.end_s + slew_s)
-            && concurrent.all(|(other, count)| other.station != *station && count < self.problem.limits.feeder_channels)
+        let concurrent = started.map(|other| (other.station, other.contact));
+        let finishing = self.finishing_feeders[contact.satellite].iter().copied();
+        let mut concurrent = concurrent.chain(finishing).filter(|(_, other)| other.overlaps(contact)).zip(1..);
+        // Each finishing contact has an antenna of its own.
+        let previous = self.table.stations[*station].finishing.get(*antenna);
+        previous.is_none_or(|previous| contact.start_s >= previous.end_s + slew_s)
+            && next.is_none_or(|next| next.start_s >= contact.end_s + slew_s)
+            && concurrent.all(|((other, _), count)| other != *station && count < self.problem.limits.feeder_channels)
     }
 
     /// Books the contacts that `station` keeps from the previous plan, and returns them by antenna.

@@ -394,7 +394,28 @@ fn revision_waits_for_the_finishing_contact_of_one_antenna() {
 }
 
 #[test]
-#[should_panic(expected = "the revision has overbooked two antennas")]
 fn revision_waits_for_the_finishing_contacts_of_several_antennas() {
     assert_eq!(count_contacts_after_revision(2), 2, "the revision has overbooked two antennas");
+}
+
+#[test]
+fn revision_waits_for_the_finishing_contacts_on_the_channels_of_a_satellite() {
+    let survey = Survey::new();
+    let limits = Limits { robot_channels: 2, feeder_channels: 2, ..survey.limits };
+    for first_site in [0, FIRST_STATION] {
+        let build_row = |site_index, start_s, end_s| ContactRow {
+            start_s,
+            end_s,
+            node_a: NodeId(first_site + site_index),
+            node_b: FIRST_SATELLITE,
+            ..ContactRow::from_rates(2.0, 2.0)
+        };
+        let finished_s = 1000.0 + limits.min_contact_s / 2.0;
+        let previous = [0, 1].map(|index| build_row(index, 500.0, finished_s));
+        let mut windows = Vec::from(previous);
+        windows.push(build_row(2, 900.0, finished_s + limits.min_contact_s + 50.0));
+        let problem = Problem::new([&survey.robots[..3], &survey.stations[..3]], &windows, 1000.0..HOUR_S, limits);
+        let contacts = choose_plan(&Problem { previous: &previous, ..problem }).unwrap().contacts;
+        assert!(matches!(contacts[..], [row] if row.start_s >= finished_s), "{contacts:?}");
+    }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use cairn_model::fleet::{MAX_NODE_COUNT, NodeId};
 
 use super::Problem;
-use super::carryover::{AirTimeLimit, ReadyTimes, list_carried_limits};
+use super::carryover::{AirTimeLimit, ReadyTimes, is_finishing, list_carried_limits};
 use crate::contacts::ContactRow;
 
 /// A period in which a site sees a satellite, or the part of it that is chosen as a contact.
@@ -70,6 +70,9 @@ pub(super) struct SiteWindows {
     pub windows: Vec<Window>,
     /// Its contacts in the previous plan that still work, moved into their windows where those have moved.
     pub kept: Vec<Window>,
+    /// The rest of its finishing contacts. One that has ended before the plan is listed while its antenna slews.
+    /// `satellite` is out of range if that has no window, and `row_index` refers to [`Problem::previous`].
+    pub finishing: Vec<Window>,
     /// Whether any of its contacts in the previous plan was moved or lost.
     pub has_changed: bool,
     /// Empty for a station.
@@ -127,6 +130,15 @@ impl WindowTable {
         let windows = list_by_site(problem.windows, &ReadyTimes::new(problem));
         let sites = windows.into_iter().zip(list_by_site(problem.previous, &ReadyTimes::default()));
         let mut robots: Vec<_> = sites.map(|(windows, previous)| keep_contacts(problem, windows, &previous)).collect();
+        for (row_index, row) in problem.previous.iter().enumerate().filter(|(_, row)| is_finishing(problem, row)) {
+            if let Some((site_index, satellite)) = find_ends(row)
+                && row.end_s + problem.limits.slew_s > origin_s
+            {
+                let satellite = satellites.binary_search(&satellite).unwrap_or(usize::MAX);
+                let end_s = (row.end_s - origin_s).ceil() as i32;
+                robots[site_index].finishing.push(Window { start_s: 0, end_s, satellite, row_index });
+            }
+        }
         let stations = robots.split_off(problem.robots.len());
         robots.iter_mut().zip(list_carried_limits(problem)).for_each(|(robot, limits)| robot.carried_limits = limits);
         let ground_links = problem.windows.iter().copied().filter(|row| find_ends(row).is_none()).collect();
@@ -158,5 +170,5 @@ fn keep_contacts(problem: &Problem<'_>, windows: Vec<Window>, previous: &[Window
         kept.clear();
     }
     kept.sort_by_key(|contact| contact.start_s);
-    SiteWindows { windows, has_changed: has_changed || kept.len() < previous.len(), kept, carried_limits: Vec::new() }
+    SiteWindows { windows, has_changed: has_changed || kept.len() < previous.len(), kept, ..SiteWindows::default() }
 }
