@@ -107,10 +107,6 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 
 Each says who found it, how it showed, its cause, its fix and its test.
 
-- [A file that was falsely reported as absent was overwritten](false-enoent-overwrites-records.md)
-- [A segment that was lost with the index went unnoticed](lost-index-hides-missing-segment.md)
-- [One wrong read freed an intact copy when the quarantine was full](one-wrong-read-frees-copy.md)
-- [A lease does not end for a robot with rare passes (open)](rare-passes-renew-lease.md)
 - [An old backup hid the number of a readmission](backup-hides-readmission.md)
 - [A revocation from a backup reverted the areas](backup-reverts-areas.md)
 - [A download budget held back a payload that an intent named](budget-blocks-named-payload.md)
@@ -152,6 +148,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A failed mark of custody was never repeated](failed-custody-mark-is-not-repeated.md)
 - [A failed stat or read of an intact index discarded the control records](failed-read-discards-control-records.md)
 - [A station whose writes fail hides those behind it from relaying](failed-writes-block-relaying.md)
+- [A file that was falsely reported as absent was overwritten](false-enoent-overwrites-records.md)
 - [A start with a fast clock put `complete_since` weeks ahead](fast-clock-postdates-omission.md)
 - [A clock that is slightly ahead skips the last upload of a pass](fast-clock-skips-last-upload.md)
 - [A robot whose disk other files had filled raised no alert](filled-disk-raises-no-alert.md)
@@ -181,6 +178,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A listing cursor survived a rollback, and repeated rows](listing-cursor-survives-rollback.md)
 - [A pass idled once it had carried its planned volume](long-pass-idles-after-plan.md)
 - [The Python client sent its token for 127.0.0.2 to a proxy](loopback-token-goes-to-proxy.md)
+- [A segment that was lost with the index went unnoticed](lost-index-hides-missing-segment.md)
 - [A station that loses its index with a segment raises no alert](lost-index-hides-missing-segment.md)
 - [A station forgot a lost retired stream, and never fetched it](lost-retired-stream-is-forgotten.md)
 - [A robot that could not write kept its claim after an undone retraction](marks-outlive-undone-retraction.md)
@@ -194,8 +192,10 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [`node --check` passed an archive that the start refused](node-check-passes-unusable-archive.md)
 - [Two nodes with one index](node-index-clash.md)
 - [Void receipts counted after an old backup with a clock set back](old-backup-with-slow-clock.md)
+- [The link of the previous contact starved the next dial](old-link-starves-next-dial.md)
 - [One old summary withheld the history of every kind](old-summary-blocks-history.md)
 - [One source took 98% of `max_bytes` that another needed](one-source-fills-max-bytes.md)
+- [One wrong read freed an intact copy when the quarantine was full](one-wrong-read-frees-copy.md)
 - [A lasting link never sent a payload again that the robot had evicted](open-link-never-resends-evicted.md)
 - [Another fleet claimed a directory without an index](other-fleet-claims-directory-without-index.md)
 - [A station in an outage kept an origin from uploading to others](outage-blocks-uploads.md)
@@ -209,6 +209,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A power loss beside small damage freed a put silently](power-loss-and-damage-hide-a-put.md)
 - [A pull discarded undos](pull-discards-undo.md)
 - [A satellite kept ranges from a station link that was already open](ranges-wait-on-open-station-link.md)
+- [A lease does not end for a robot with rare passes (open)](rare-passes-renew-lease.md)
 - [A passing read error freed intact records](read-errors-free-intact-records.md)
 - [A station that could not write kept claiming completeness](read-only-station-claims.md)
 - [A readmission revived the receipts of a replaced disk](readmission-revives-receipts.md)
@@ -282,6 +283,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A log pipe that nobody read stopped all links](unread-log-pipe-stops-saving.md)
 - [A passing read error left a false loss in the status](unreadable-zeros-stay-listed-as-lost.md)
 - [A station that could not write a payload presented its archive as whole](unwritten-payload-is-not-missing.md)
+- [An upload delayed the first download of a slow pass](upload-buries-first-reply.md)
 - [A full station or a degraded link kept satellites from relaying](useless-link-blocks-relaying.md)
 - [`cairn archive verify` called damaged packs intact](verify-passes-damage.md)
 - [A watch kept a mark that a query had lost](watch-keeps-lost-correction.md)

@@ -10,6 +10,4 @@
 
 **Cost.** On such a link, a lost last flight is noticed later, or by the idle timeout.
 
-**Not fixed.** If a slow link returns after an outage of about 10 s, the old connection may still be alive and fill it, beside the new dial. The first payload then often takes over 20 s, also at a correctly published 9.6 kbit/s.
-
 **Test.** `dialer_waits_for_the_confirmation_on_a_link_that_its_handshake_has_filled`, in `cairn-testbed/tests/links/dialing.rs`.

@@ -4,17 +4,19 @@
 //! the window allows, and after an overload they would keep the link overloaded. So while the wire runs ahead of the rate,
 //! the window is only one round trip's worth.
 
+mod opening;
 mod shared;
 
 use std::any::Any;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quinn::congestion::{Controller, ControllerFactory};
 use quinn_proto::RttEstimator;
 
+use self::opening::OpeningWindow;
 use self::shared::SharedChannelWindow;
 use super::profile::{LinkProfile, PACKET_BYTES};
 use super::rate::{MIN_DATA_DATAGRAM_BYTES, RateEstimator};
@@ -32,6 +34,7 @@ enum RateSource {
 struct State {
     profile: LinkProfile,
     source: RateSource,
+    opening_window: Option<OpeningWindow>,
     air_time_share: f64,
     /// The bytes of data sent beyond [`MAX_OVERSHOOT`] times the rate, as of `excess_updated_at`.
     excess_bytes: f64,
@@ -48,6 +51,7 @@ impl State {
         Self {
             profile,
             source,
+            opening_window: None,
             air_time_share: if profile.is_half_duplex { 0.5 } else { 1.0 },
             excess_bytes: 0.0,
             excess_updated_at: Instant::now(),
@@ -114,6 +118,17 @@ impl RateController {
         controller
     }
 
+    /// Applies an [`OpeningWindow`], if the link's `handshake_rtt` calls for one.
+    pub fn limit_opening(&self, handshake_rtt: Duration) {
+        let mut state = self.state.lock();
+        state.opening_window = OpeningWindow::new(&state.profile, handshake_rtt, Instant::now());
+    }
+
+    /// Returns the bytes that may be written at `now`, beyond urgent messages. QUIC has yet to send `unsent_bytes`.
+    pub fn get_free_bytes(&self, now: Instant, unsent_bytes: f64) -> usize {
+        self.state.lock().opening_window.as_ref().map_or(usize::MAX, |window| window.get_free_bytes(now, unsent_bytes))
+    }
+
     /// Returns the wire bytes per real second at which to send now.
     pub fn get_rate(&self) -> f64 {
         self.state.lock().get_rate()
@@ -148,13 +163,20 @@ impl Controller for RateController {
             estimator.record_send(now, bytes, wire_bytes);
         }
         if bytes >= MIN_DATA_DATAGRAM_BYTES {
+            if let Some(window) = &mut state.opening_window {
+                window.record_send(bytes);
+            }
             state.update_excess(now, bytes as f64);
             self.update_window(&state);
         }
     }
 
     fn on_ack(&mut self, now: Instant, sent_at: Instant, bytes: u64, _is_app_limited: bool, rtt: &RttEstimator) {
-        match &mut self.state.lock().source {
+        let mut state = self.state.lock();
+        if let Some(window) = &mut state.opening_window {
+            window.record_acknowledgement(bytes, now.saturating_duration_since(sent_at), rtt.min());
+        }
+        match &mut state.source {
             RateSource::Dedicated(estimator) => estimator.record_acknowledgement(now, sent_at, bytes),
             RateSource::Shared(window) => window.record_acknowledgement(bytes, rtt.get(), rtt.min()),
         }
@@ -162,6 +184,9 @@ impl Controller for RateController {
 
     fn on_end_acks(&mut self, now: Instant, in_flight: u64, _is_app_limited: bool, _largest_acked: Option<u64>) {
         let mut state = self.state.lock();
+        if let Some(window) = &mut state.opening_window {
+            window.set_in_flight_bytes(in_flight);
+        }
         if let RateSource::Shared(window) = &mut state.source {
             window.finish_acknowledgements(in_flight);
         }
@@ -171,6 +196,9 @@ impl Controller for RateController {
 
     fn on_congestion_event(&mut self, now: Instant, sent_at: Instant, _is_persistent: bool, lost_bytes: u64) {
         let mut state = self.state.lock();
+        if let Some(window) = &mut state.opening_window {
+            window.record_loss(lost_bytes);
+        }
         if let RateSource::Shared(window) = &mut state.source {
             window.record_loss(now, sent_at, lost_bytes);
             self.update_window(&state);

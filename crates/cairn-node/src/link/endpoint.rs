@@ -9,7 +9,7 @@ use cairn_model::fleet::NodeId;
 use quinn::{Connection, ConnectionError, ConnectionId, EndpointConfig, Incoming, TokioRuntime, TransportErrorCode};
 use quinn_proto::RandomConnectionIdGenerator;
 use tokio::runtime;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::error::Elapsed;
 use tokio::time::timeout;
@@ -122,7 +122,6 @@ impl Endpoint {
         }
     }
 
-    /// Returns a sender that ends the dial, if it is still unanswered.
     pub fn dial_peer(
         &mut self,
         peer: NodeId,
@@ -130,23 +129,19 @@ impl Endpoint {
         path_kind: PathKind,
         profile: &LinkProfile,
         timing: DialTiming,
-    ) -> oneshot::Sender<()> {
-        let endpoint = self.open_family(address).map(|family| family.quic.clone());
+    ) {
+        let family = self.open_family(address).map(|family| (family.quic.clone(), family.socket.clone()));
         let mut config = self.tls.client.clone();
-        let node = self.node;
+        let dial_id = create_dial_id(self.node, path_kind);
         config.transport_config(profile.build_transport_config(true, timing.initial_rtt));
-        config.initial_dst_cid_provider(Arc::new(move || create_dial_id(node, path_kind)));
-        let (interrupt, interrupted) = oneshot::channel();
+        config.initial_dst_cid_provider(Arc::new(move || dial_id));
         self.spawn_handshake(Some(peer), path_kind, async move {
-            let endpoint = endpoint.with_context(|| format!("cannot open a socket for address {address}"))?;
+            let (endpoint, socket) = family.with_context(|| format!("cannot open a socket for address {address}"))?;
             let mut connecting = endpoint.connect_with(config, address, &crate::fleet::get_server_name(peer))?;
-            tokio::select! {
-                answer = timeout(timing.timeout, connecting.handshake_data()) => answer??,
-                _ = interrupted => return Err(ConnectionError::TimedOut.into()),
-            };
+            let answer = timeout(timing.timeout, connecting.handshake_data()).await;
+            answer.inspect_err(|_| socket.silence_dial(dial_id))??;
             Ok(timeout(3 * timing.timeout, connecting).await??)
         });
-        interrupt
     }
 
     /// quinn computes the answer under the endpoint's lock, so this thread does that. Workers would wait for the lock,

@@ -20,7 +20,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use self::dialing::{Attempt, START_MARGIN};
+use self::dialing::{Attempt, LOSS_EVIDENCE_MS, START_MARGIN};
 use self::neighbors::{Neighbors, TrafficTotals};
 use self::search::SearchTimers;
 use super::Link;
@@ -163,11 +163,14 @@ impl LinkManager {
         if !self.admit_handshake(peer) {
             return incoming.refuse();
         }
-        self.attempts.entry(peer).and_modify(Attempt::record_incoming_dial);
-        let profile = self.directory.build_profile(self.directory.find_hint(peer, path_kind), source);
-        if profile.is_lossy()
-            && self.attempts.entry(peer).or_default().allow_duplicate_answer(profile.get_dial_interval())
-        {
+        let mut profile = self.directory.build_profile(self.directory.find_hint(peer, path_kind), source);
+        let max_age = self.to_real_interval(LOSS_EVIDENCE_MS);
+        let attempt = self.attempts.entry(peer).or_default();
+        if attempt.record_incoming_dial(Instant::now(), max_age) {
+            profile = profile.assume_high_loss();
+        }
+        // The copy leaves while the answer is on its way and the dialer replies, when this direction is idle.
+        if profile.expects_loss() && attempt.allow_duplicate_answer(profile.get_dial_interval()) {
             self.endpoint.duplicate_handshake(source);
         }
         self.endpoint.accept_dial(incoming, path_kind, &profile).await;

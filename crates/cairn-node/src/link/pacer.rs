@@ -61,6 +61,10 @@ impl Pacer {
         packet_count * (usize::from(self.stats.path.current_mtu) - QUIC_OVERHEAD_BYTES) - ACK_RESERVE_BYTES
     }
 
+    pub fn get_unsent_bytes(&self) -> f64 {
+        self.unsent_bytes
+    }
+
     pub fn record_write(&mut self, now: Instant, byte_count: usize) {
         self.written_at = now;
         self.unsent_bytes += byte_count as f64;

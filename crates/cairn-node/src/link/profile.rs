@@ -31,14 +31,20 @@ const MAX_ANSWER_TIMEOUT_MS: u64 = 60_000;
 const REORDERING_MS: u64 = 150;
 const MAX_WINDOW_BYTES: f64 = (64 << 20) as f64;
 
-/// The least round trips that a short dial, a long dial and an answer assume. quinn repeats two full datagrams after 3, 9
+/// The least round trips that a short dial, a long dial and the answer to a long one assume. quinn repeats two full datagrams after 3, 9
 /// and 21 of them, which with the published round trip would jam a link that is much slower than published.
 const SHORT_DIAL_RTT_MS: u64 = 150;
-const LONG_DIAL_RTT_MS: u64 = 1000;
-const ACCEPTOR_RTT_MS: u64 = 300;
-/// A short dial waits at least this long for an answer, and a long one [`LONG_DIAL_FACTOR`] times as long.
+const LONG_DIAL_RTT_MS: u64 = 750;
+/// The answer is not repeated while the dial lasts. The dialer would take the wait for the round trip, and then repeat its
+/// own packets later than a fresh dial succeeds.
+const ACCEPTOR_RTT_MS: u64 = LONG_DIAL_TIMEOUT_MS / 3;
+/// A short dial waits at least this long for an answer.
 const SHORT_DIAL_TIMEOUT_MS: u64 = 3000;
-const LONG_DIAL_FACTOR: u32 = 3;
+/// A long dial ends before its second repetition. Its three datagrams take about as long at 4.8 kbit/s, and one datagram
+/// and its answer at 3 kbit/s.
+const LONG_DIAL_TIMEOUT_MS: u64 = 6600;
+/// The longest silence of a dialer, whose next packet tells it whether the peer still has the connection.
+const MAX_KEEP_ALIVE_INTERVAL_MS: u64 = 4000;
 /// From this published loss on, a failed dial was more likely lost than slow.
 const HIGH_LOSS: f32 = 0.1;
 
@@ -123,9 +129,19 @@ impl LinkProfile {
         }
     }
 
-    /// Returns whether the plan expects packet loss.
+    /// Returns whether so much loss is expected that a handshake should repeat its datagrams early. On a link that is
+    /// far slower than published, each needless one delays the first payload by seconds.
     pub fn is_lossy(&self) -> bool {
+        self.loss >= HIGH_LOSS
+    }
+
+    pub fn expects_loss(&self) -> bool {
         self.loss > 0.0
+    }
+
+    /// Returns the profile for a handshake that follows one which has failed on a working path.
+    pub fn assume_high_loss(self) -> Self {
+        Self { loss: self.loss.max(HIGH_LOSS), ..self }
     }
 
     pub fn get_rate_limits(&self) -> RateLimits {
@@ -159,29 +175,32 @@ impl LinkProfile {
     }
 
     /// Returns when a dial's answer is overdue. A lost packet is repeated after three round trips, and answered after four.
-    pub fn get_answer_timeout(&self) -> Duration {
+    fn get_answer_timeout(&self) -> Duration {
         (5 * self.estimate_rtt()).min(self.scale_duration(MAX_ANSWER_TIMEOUT_MS, 6000))
     }
 
-    /// Returns how long a short dial waits for an answer.
+    /// Returns how long a dialer waits for the confirmation of its handshake, at least.
     pub fn get_dial_timeout(&self) -> Duration {
         self.scale_duration(SHORT_DIAL_TIMEOUT_MS, 0).max(self.get_dial_interval()).max(self.get_answer_timeout())
     }
 
     /// Returns the timing of the dial that follows `failed_count` failed ones to the same address. A short dial overcomes
-    /// loss, and a long one a link that is far slower than published.
+    /// a high loss. Otherwise dials are long, because one short dial jams a link that is far slower than published.
     pub fn get_dial_timing(&self, failed_count: u32) -> DialTiming {
-        let is_long = (failed_count + 1).is_multiple_of(if self.loss >= HIGH_LOSS { 4 } else { 2 });
-        let (rtt_ms, factor) = if is_long { (LONG_DIAL_RTT_MS, LONG_DIAL_FACTOR) } else { (SHORT_DIAL_RTT_MS, 1) };
-        DialTiming { initial_rtt: self.compute_handshake_rtt(rtt_ms), timeout: factor * self.get_dial_timeout() }
+        let is_long = !self.is_lossy() || (failed_count + 1).is_multiple_of(4);
+        let (rtt_ms, timeout_ms) =
+            if is_long { (LONG_DIAL_RTT_MS, LONG_DIAL_TIMEOUT_MS) } else { (SHORT_DIAL_RTT_MS, SHORT_DIAL_TIMEOUT_MS) };
+        let min_timeout = self.scale_duration(timeout_ms, 0).max(self.get_dial_interval());
+        DialTiming {
+            // With the whole of a long round trip, a pass that opens just after the dial would wait for three of them.
+            initial_rtt: (self.estimate_rtt() / 2).max(self.scale_duration(rtt_ms, 10)),
+            timeout: (3 * self.estimate_rtt()).min(self.get_answer_timeout()).max(min_timeout),
+        }
     }
 
     /// Returns the round trip that the answer to a dial assumes.
     pub fn get_acceptor_rtt(&self) -> Duration {
-        self.compute_handshake_rtt(if self.loss >= HIGH_LOSS { SHORT_DIAL_RTT_MS } else { ACCEPTOR_RTT_MS })
-    }
-
-    fn compute_handshake_rtt(&self, min_rtt_ms: u64) -> Duration {
+        let min_rtt_ms = if self.is_lossy() { SHORT_DIAL_RTT_MS } else { ACCEPTOR_RTT_MS };
         self.estimate_rtt().max(self.scale_duration(min_rtt_ms, 0))
     }
 
@@ -233,6 +252,8 @@ impl LinkProfile {
         let packets_per_ack = compute_packets_per_ack(self.send_rate, self.receive_rate);
         ack_frequency.ack_eliciting_threshold(VarInt::from_u32(packets_per_ack - 1)).max_ack_delay(Some(ack_delay));
         let receive_window = self.compute_receive_window_bytes(self.receive_rate, rtt);
+        let keep_alive_interval =
+            self.get_idle_timeout().mul_f64(0.4).min(self.scale_duration(MAX_KEEP_ALIVE_INTERVAL_MS, 1200));
 
         let mut config = TransportConfig::default();
         config
@@ -252,7 +273,7 @@ impl LinkProfile {
             .mtu_discovery_config(Some(mtu_discovery))
             .ack_frequency_config(Some(ack_frequency))
             .max_idle_timeout(self.get_idle_timeout().try_into().ok())
-            .keep_alive_interval(is_dialer.then(|| self.get_idle_timeout().mul_f64(0.4)))
+            .keep_alive_interval(is_dialer.then_some(keep_alive_interval))
             .congestion_controller_factory(Arc::new(RateController::new(*self)));
         Arc::new(config)
     }
@@ -298,6 +319,6 @@ pub mod tests {
     #[test]
     fn no_published_delay_prevents_a_second_dial() {
         let profile = build_profile(Contact { delay_ms: 3_600_000.0, ..CONTACT });
-        assert_eq!(profile.get_dial_timeout(), Duration::from_secs(60));
+        assert_eq!([profile.get_dial_timeout(), profile.get_dial_timing(0).timeout], [Duration::from_secs(60); 2]);
     }
 }

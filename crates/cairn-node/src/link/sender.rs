@@ -26,6 +26,7 @@ pub async fn write_bursts(link: &Arc<Link>, handle: &NodeHandle) -> Result<Infal
     let (mut control, mut payload) = (connection.open_uni().await?, connection.open_uni().await?);
     control.set_priority(1)?;
     let controller = RateController::restart_for(connection, profile);
+    controller.limit_opening(connection.rtt());
     let mut pacer = Pacer::new(profile, connection.side().is_client(), Instant::now(), connection.stats());
     loop {
         outbox.wait_for_data().await;
@@ -41,16 +42,19 @@ pub async fn write_bursts(link: &Arc<Link>, handle: &NodeHandle) -> Result<Infal
         let now = Instant::now();
         let delay = pacer.compute_delay(now, connection.stats());
         // A delay that is too short to sleep stays in the pacer as debt.
-        let mut burst = if delay < TIMER_RESOLUTION && !pacer.is_stalled() {
-            outbox.pop_burst(pacer.get_burst_bytes(), may_fragment)
-        } else if pacer.is_control_overdue(now) {
+        let is_due = delay < TIMER_RESOLUTION && !pacer.is_stalled();
+        let free_bytes = controller.get_free_bytes(now, pacer.get_unsent_bytes());
+        let mut burst = if is_due && free_bytes > 0 {
+            outbox.pop_burst(pacer.get_burst_bytes().min(free_bytes), may_fragment)
+        } else if is_due || pacer.is_control_overdue(now) {
             outbox.pop_urgent_burst(pacer.get_burst_bytes())
         } else {
             Burst::default()
         };
         if burst.byte_count == 0 {
             // The rate can rise during the sleep, with a new air time share.
-            tokio::time::sleep(delay.clamp(TIMER_RESOLUTION, profile.scale_duration(250, 50))).await;
+            let min_delay = if free_bytes == 0 { profile.scale_duration(10, 1) } else { TIMER_RESOLUTION };
+            tokio::time::sleep(delay.clamp(min_delay, profile.scale_duration(250, 50))).await;
             continue;
         }
         control.write_all_chunks(&mut burst.control).await?;

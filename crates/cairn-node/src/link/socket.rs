@@ -1,6 +1,6 @@
 //! The UDP sockets that carry QUIC and beacons.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::pin::Pin;
@@ -9,7 +9,7 @@ use std::task::{Context, Poll, ready};
 
 use parking_lot::Mutex;
 use quinn::udp::{RecvMeta, Transmit};
-use quinn::{AsyncUdpSocket, Runtime, TokioRuntime, UdpPoller};
+use quinn::{AsyncUdpSocket, ConnectionId, Runtime, TokioRuntime, UdpPoller};
 use quinn_proto::{DEFAULT_SUPPORTED_VERSIONS, FixedLengthConnectionIdParser, PartialDecode};
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::sync::mpsc;
@@ -22,6 +22,8 @@ const BUFFER_BYTES: usize = 16 << 20;
 const LONG_HEADER_BIT: u8 = 0x80;
 /// Dials that are never answered leave entries behind.
 const MAX_DUPLICATED_HANDSHAKE_COUNT: usize = 4096;
+/// A node dials each peer every few seconds at most, and quinn keeps an abandoned dial for about as long.
+const MAX_SILENCED_DIAL_COUNT: usize = 256;
 
 /// Returns the socket of `listen`. An unspecified IP address means both families, so the other family's socket on the
 /// same port follows, if the machine has that family.
@@ -58,6 +60,8 @@ pub struct BeaconSocket {
     beacons: mpsc::Sender<ReceivedBeacon>,
     /// By destination: whether the first datagram has been sent.
     duplicated_handshakes: Mutex<HashMap<SocketAddr, bool>>,
+    /// The first connection ids of the latest abandoned dials.
+    silenced_dials: Mutex<VecDeque<ConnectionId>>,
 }
 
 impl BeaconSocket {
@@ -67,7 +71,7 @@ impl BeaconSocket {
         options.set_recv_buffer_size(BUFFER_BYTES)?;
         options.set_send_buffer_size(BUFFER_BYTES)?;
         let inner = TokioRuntime.wrap_udp_socket(socket)?;
-        Ok(Arc::new(Self { inner, beacons, duplicated_handshakes: Mutex::default() }))
+        Ok(Arc::new(Self { inner, beacons, duplicated_handshakes: Mutex::default(), silenced_dials: Mutex::default() }))
     }
 
     /// Sends each flight of the next handshake with `destination` twice. Nothing else can arrive before them, and quinn
@@ -81,14 +85,28 @@ impl BeaconSocket {
         handshakes.insert(destination, false);
     }
 
+    /// Drops what the unanswered dial `id` still sends. quinn pads its close to a full datagram, and repeats that for each
+    /// late answer, which on a slow link would delay the next dial until that is abandoned too.
+    pub fn silence_dial(&self, id: ConnectionId) {
+        let mut dials = self.silenced_dials.lock();
+        dials.truncate(MAX_SILENCED_DIAL_COUNT - 1);
+        dials.push_front(id);
+    }
+
+    fn is_silenced(&self, transmit: &Transmit) -> bool {
+        is_handshake(transmit)
+            && decode_first_packet(transmit)
+                .is_some_and(|(packet, _)| self.silenced_dials.lock().contains(packet.dst_cid()))
+    }
+
     /// Selects the first datagram of a handshake, and the one that ends this side's part. Retransmissions come in pairs.
     fn needs_duplicate(&self, transmit: &Transmit) -> bool {
-        if transmit.contents.first().is_none_or(|byte| byte & LONG_HEADER_BIT == 0) {
+        if !is_handshake(transmit) {
             return false;
         }
         let mut handshakes = self.duplicated_handshakes.lock();
         let Some(has_started) = handshakes.get_mut(&transmit.destination) else { return false };
-        if is_coalesced(&transmit.contents[..transmit.segment_size.unwrap_or(transmit.contents.len())]) {
+        if decode_first_packet(transmit).is_some_and(|(_, is_coalesced)| is_coalesced) {
             return handshakes.remove(&transmit.destination).is_some();
         }
         !std::mem::replace(has_started, true)
@@ -107,11 +125,17 @@ fn is_unicast(ip: IpAddr) -> bool {
     !ip.is_multicast() && (ip.is_ipv6() || can_connect())
 }
 
-/// Returns whether `datagram` holds several QUIC packets, as the one with a side's certificate does.
-fn is_coalesced(datagram: &[u8]) -> bool {
+fn is_handshake(transmit: &Transmit) -> bool {
+    transmit.contents.first().is_some_and(|byte| byte & LONG_HEADER_BIT != 0)
+}
+
+/// Also returns whether the first datagram holds further QUIC packets, as the one with a side's certificate does.
+fn decode_first_packet(transmit: &Transmit) -> Option<(PartialDecode, bool)> {
+    let datagram = &transmit.contents[..transmit.segment_size.unwrap_or(transmit.contents.len())];
     // Only short headers use the parser.
     let parser = FixedLengthConnectionIdParser::new(0);
-    PartialDecode::new(datagram.into(), &parser, DEFAULT_SUPPORTED_VERSIONS, true).is_ok_and(|(_, rest)| rest.is_some())
+    let (packet, rest) = PartialDecode::new(datagram.into(), &parser, DEFAULT_SUPPORTED_VERSIONS, true).ok()?;
+    Some((packet, rest.is_some()))
 }
 
 impl AsyncUdpSocket for BeaconSocket {
@@ -136,6 +160,9 @@ impl AsyncUdpSocket for BeaconSocket {
     }
 
     fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
+        if self.is_silenced(transmit) {
+            return Ok(());
+        }
         self.inner.try_send(transmit)?;
         if self.needs_duplicate(transmit) {
             // A copy that cannot be sent counts as lost.

@@ -5,11 +5,12 @@ use std::net::{Ipv4Addr, SocketAddr};
 use cairn_model::fleet::NodeId;
 use cairn_model::plan::Contact;
 use cairn_node::Daemon;
+use cairn_node::event_log::NodeEvent;
 use tokio::net::UdpSocket;
 
-use crate::network::{Network, START, build_contact, get_name, put_observation};
+use crate::network::{Network, START, build_contact, declare_intent, get_name, put_observation};
 use crate::transport::{DAY_S, get_traffic, start_pair, wait_for_payload};
-use crate::{NODES, ROBOT, SATELLITE, STATIONS, TIMEOUT};
+use crate::{NODES, OTHER_ROBOT, ROBOT, SATELLITE, STATIONS, TIMEOUT, wait_until};
 
 /// Returns a network in which the robot has a path to `peer` all day, which the plan has only if `is_planned`.
 fn create_network(peer: NodeId, is_planned: bool) -> Network {
@@ -117,34 +118,108 @@ async fn handshake_does_not_jam_a_link_at_a_hundredth_of_its_published_rate() {
     tokio::join!(upload(false), upload(true));
 }
 
-/// A known issue. The link carries 12 KB in 20 s, which the handshake and the first payload byte should fit.
-#[tokio::test]
-#[should_panic(expected = "no payload within 20 s")]
-async fn payload_flows_on_a_link_at_4800_bps_that_is_published_at_2_mbps() {
+async fn check_first_payload(rate_bps: f64) {
     let mut network = Network::create(&NODES[..4], &[build_contact(ROBOT, SATELLITE, 0..DAY_S)], 1.0);
     for (sender, receiver) in [(ROBOT, SATELLITE), (SATELLITE, ROBOT)] {
-        network.emulator.override_link(sender, receiver, |link| link.rate_factor = 0.0024);
+        network.emulator.override_link(sender, receiver, |link| link.rate_factor = rate_bps / 2e6);
     }
     let [robot, _satellite] = start_pair(&network);
     put_observation(robot.handle(), 1, 1000).await.unwrap();
     network.start_clock(&[]);
     tokio::time::sleep(std::time::Duration::from_secs(20)).await;
-    let first_payload = cairn_node::event_log::NodeEvent::FirstPayloadReceived { peer: ROBOT };
+    let first_payload = NodeEvent::FirstPayloadReceived { peer: ROBOT };
     assert!(network.read_events(SATELLITE).iter().any(|(_, event)| *event == first_payload), "no payload within 20 s");
 }
 
-/// With a published loss, each flight is sent twice, and the confirmation of the handshake waits 4 s behind the copies.
+/// The link carries 12 KB in 20 s, which the handshake and the first payload byte should fit.
+#[tokio::test]
+async fn payload_flows_on_a_link_at_4800_bps_that_is_published_at_2_mbps() {
+    check_first_payload(4800.0).await;
+}
+
+/// A known issue. The link carries 9 KB in 20 s.
+#[tokio::test]
+#[should_panic(expected = "no payload within 20 s")]
+async fn payload_flows_on_a_link_at_3600_bps_that_is_published_at_2_mbps() {
+    check_first_payload(3600.0).await;
+}
+
+/// With a high published loss, each flight is sent twice, and the confirmation of the handshake waits behind the copies.
 #[tokio::test]
 async fn dialer_waits_for_the_confirmation_on_a_link_that_its_handshake_has_filled() {
-    // The published loss is too small to drop a packet.
-    let contact = Contact { is_half_duplex: true, loss: 1e-9, ..build_contact(ROBOT, SATELLITE, 0..DAY_S) };
+    let contact = Contact { is_half_duplex: true, loss: 0.1, ..build_contact(ROBOT, SATELLITE, 0..DAY_S) };
     let mut network = Network::create(&NODES[..4], &[contact], 1.0);
     for (sender, receiver) in [(ROBOT, SATELLITE), (SATELLITE, ROBOT)] {
-        network.emulator.override_link(sender, receiver, |link| link.rate_factor = 0.015);
+        network.emulator.override_link(sender, receiver, |link| (link.rate_factor, link.loss) = (0.015, Some(0.0)));
     }
     let [robot, satellite] = start_pair(&network);
     let id = put_observation(robot.handle(), 1, 1000).await.unwrap().id;
     network.start_clock(&[]);
     wait_for_payload(&satellite, id).await;
     assert_eq!(crate::transport::count_opened_links(&network, ROBOT), 1);
+}
+
+/// Returns the scenario second of the first `expected` event of `node` after `since_s`.
+async fn wait_for_event(network: &Network, node: NodeId, since_s: f64, expected: NodeEvent) -> f64 {
+    let find_event =
+        || network.read_events(node).into_iter().find(|(time_s, event)| *time_s > since_s && *event == expected);
+    wait_until(&format!("{node:?} logs {expected:?}"), async || find_event().is_some()).await;
+    find_event().unwrap().0
+}
+
+/// Until a sender has measured the link, its uploads would fill the queue that the reply to a download's offer must pass.
+#[tokio::test]
+async fn upload_does_not_delay_the_first_download_on_a_link_far_below_its_published_rate() {
+    let contacts = [build_contact(OTHER_ROBOT, SATELLITE, 0..DAY_S), build_contact(ROBOT, SATELLITE, 5..DAY_S)];
+    let mut network = Network::create(&NODES, &contacts, 1.0);
+    for (sender, receiver) in [(ROBOT, SATELLITE), (SATELLITE, ROBOT)] {
+        network.emulator.override_link(sender, receiver, |link| link.rate_factor = 0.005);
+    }
+    let [robot, other_robot, _satellite] = [ROBOT, OTHER_ROBOT, SATELLITE].map(|node| network.start_node(node));
+    for sender in [&robot, &other_robot] {
+        put_observation(sender.handle(), 1, 300_000).await.unwrap();
+    }
+    declare_intent(robot.handle()).await;
+    network.start_clock(&[]);
+    for (node, peer) in [(SATELLITE, ROBOT), (ROBOT, SATELLITE)] {
+        let delay_s = wait_for_event(&network, node, 0.0, NodeEvent::FirstPayloadReceived { peer }).await - 5.0;
+        assert!(delay_s < 20.0, "delay_s {delay_s} at {node:?}");
+    }
+}
+
+/// The gap is shorter than the idle timeout, so the connection of the first contact is still busy at the second.
+#[tokio::test]
+async fn link_of_the_previous_contact_does_not_starve_the_next_dial() {
+    let build_slow =
+        |period_s| Contact { rate_ab_bps: 9600, rate_ba_bps: 9600, ..build_contact(ROBOT, SATELLITE, period_s) };
+    let mut network = Network::create(&NODES[..4], &[build_slow(0..20), build_slow(22..DAY_S)], 2.0);
+    let [robot, _satellite] = start_pair(&network);
+    for seed in 0..50 {
+        put_observation(robot.handle(), seed, 3000).await.unwrap();
+    }
+    network.start_clock(&[]);
+    let closed_s = wait_for_event(&network, ROBOT, 20.0, NodeEvent::LinkClosed { peer: SATELLITE }).await;
+    let opened_s = wait_for_event(&network, ROBOT, 20.0, NodeEvent::LinkOpened { peer: SATELLITE }).await;
+    // The handshake takes 2 s on this link.
+    assert!(closed_s + 1.0 < opened_s, "the old link was open until closed_s {closed_s}, opened_s {opened_s}");
+    let payload_s =
+        wait_for_event(&network, SATELLITE, opened_s, NodeEvent::FirstPayloadReceived { peer: ROBOT }).await;
+    assert!(payload_s < 42.0, "payload_s {payload_s}");
+}
+
+#[tokio::test]
+async fn abandoned_dial_sends_nothing_more() {
+    let mut network = Network::create(&NODES[..4], &[build_contact(ROBOT, SATELLITE, 1..DAY_S)], 2.0);
+    let silent = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    set_known_address(&network, ROBOT, SATELLITE, silent.local_addr().ok());
+    let _robot = network.start_node(ROBOT);
+    network.start_clock(&[]);
+    let (mut dial_ids, mut datagram) = (Vec::new(), [0; 1500]);
+    while dial_ids.first() == dial_ids.last() {
+        if tokio::time::timeout(TIMEOUT, silent.recv(&mut datagram)).await.unwrap().unwrap() >= 1200 {
+            dial_ids.push(datagram[6..18].to_vec());
+        }
+    }
+    // The dial, the two datagrams of its repetition, and the next dial.
+    assert!(dial_ids.len() <= 4, "dial_ids {dial_ids:?}");
 }

@@ -12,7 +12,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_model::fleet::NodeId;
-use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::LinkManager;
@@ -26,6 +25,8 @@ const CONTACT_LEAD_MS: i64 = 5000;
 const FALLBACK_DELAY_MS: i64 = 5000;
 /// A peer that was silent for longer than this, which exceeds the interval of sweeps, counts as heard for the first time.
 const MAX_SILENCE_MS: i64 = 150_000;
+/// A failed handshake is evidence of loss for this long, which exceeds two long dials.
+pub const LOSS_EVIDENCE_MS: i64 = 15_000;
 /// Keeps the first packet of a dial from arriving just before the link opens.
 pub const START_MARGIN: Duration = Duration::from_millis(1);
 
@@ -37,17 +38,18 @@ pub struct Attempt {
     /// Set until the manager has taken the dial's result. A dial in between would replace the link that just opened.
     pub is_dialing: bool,
     dial_count: u32,
-    /// The dials since the last link, or since a beacon showed that the peer has come up.
-    unlinked_dial_count: u32,
+    /// The dials since the last link, from the first that was sent while the peer was heard. It shows loss, not an outage.
+    lost_dial_count: u32,
+    /// When the running dial repeats its first datagram, and when the peer that it dials was last heard.
+    repetition_at: Option<Instant>,
+    heard_at: Option<Instant>,
+    /// When the peer last dialed, since the last link.
+    incoming_dial_at: Option<Instant>,
     /// When a peer that should dial was first and last heard, since its last dial.
     heard_period: Option<(Instant, Instant)>,
     /// Where the peer was last heard. It serves one dial, so a false one cannot displace the manifest's addresses.
     heard_address: Option<SocketAddr>,
     next_duplicate_answer_at: Option<Instant>,
-    /// When the answer to the running dial is overdue, and what ends the dial if it is still unanswered.
-    dial_interrupt: Option<(Instant, oneshot::Sender<()>)>,
-    /// A beacon interrupts one dial per link at most, so that a slow link, or forged beacons, cannot prevent all.
-    was_dial_interrupted: bool,
 }
 
 impl Attempt {
@@ -61,23 +63,28 @@ impl Attempt {
     }
 
     pub fn record_link(&mut self) {
-        (self.was_dial_interrupted, self.unlinked_dial_count, self.heard_period) = (false, 0, None);
+        (self.lost_dial_count, self.incoming_dial_at, self.heard_period) = (0, None, None);
     }
 
-    pub fn record_incoming_dial(&mut self) {
+    /// Returns whether the peer's previous dial has failed too, at most `max_age` ago.
+    pub fn record_incoming_dial(&mut self, now: Instant, max_age: Duration) -> bool {
         self.heard_period = None;
+        self.incoming_dial_at.replace(now).is_some_and(|dialed_at| now <= dialed_at + max_age)
     }
 
-    /// A peer that has just come up missed the running dial, whose retransmissions have backed off.
-    fn interrupt_overdue_dial(&mut self) {
-        // A peer that is heard during the first dial was probably up already, behind a slow link.
-        self.was_dial_interrupted |= self.is_dialing && self.unlinked_dial_count == 1;
-        if !self.was_dial_interrupted
-            && let Some((_, interrupt)) = self.dial_interrupt.take_if(|(overdue_at, _)| *overdue_at <= Instant::now())
-            && interrupt.send(()).is_ok()
-        {
-            (self.was_dial_interrupted, self.next_dial_at, self.unlinked_dial_count) = (true, None, 0);
+    fn record_beacon(&mut self, now: Instant) {
+        self.heard_at = Some(now);
+        if self.is_dialing && Some(now) < self.repetition_at {
+            self.lost_dial_count = self.lost_dial_count.max(1);
         }
+    }
+
+    /// Counts a new dial. Returns how many have failed in a row since the peer was heard, within `max_silence`.
+    fn count_lost_dials(&mut self, now: Instant, max_silence: Duration) -> u32 {
+        let is_heard = self.heard_at.is_some_and(|heard_at| now <= heard_at + max_silence);
+        let lost_count = if is_heard { self.lost_dial_count } else { 0 };
+        self.lost_dial_count = lost_count + u32::from(lost_count > 0);
+        lost_count
     }
 }
 
@@ -171,11 +178,12 @@ impl LinkManager {
         now >= first_at + delay && !self.directory.is_encounter(peer)
     }
 
-    /// Dials a peer that has just been heard, at `heard_address` or else at an address of the manifest.
+    /// Dials a peer that has just been heard, at `heard_address` or else at an address of the manifest. A running dial
+    /// continues, because it or its answer may still be crossing a slow link.
     pub(super) fn dial_responder(&mut self, peer: NodeId, heard_address: Option<SocketAddr>) {
         let attempt = self.attempts.entry(peer).or_default();
         attempt.heard_address = heard_address;
-        attempt.interrupt_overdue_dial();
+        attempt.record_beacon(Instant::now());
         self.dial_peer(peer);
     }
 
@@ -200,20 +208,28 @@ impl LinkManager {
         if !self.admit_handshake(peer) {
             return None;
         }
+        // The link of an earlier contact may have outlasted the gap, and on a slow path its payloads would starve the dial.
+        if let Some(link) = self.links.get(&peer).filter(|link| link.connection.remote_address() == address) {
+            link.close("");
+        }
         let is_listed = self.directory.list_known_addresses(peer).contains(&address);
         let is_only_path = addresses.is_empty() && !self.links.contains_key(&peer);
         let path_kind = if is_listed || is_only_path { PathKind::Primary } else { PathKind::Alternative };
-        let profile = self.directory.build_profile(self.directory.find_hint(peer, path_kind), address);
+        let mut profile = self.directory.build_profile(self.directory.find_hint(peer, path_kind), address);
+        let (now, max_silence) = (Instant::now(), self.to_real_interval(LOSS_EVIDENCE_MS));
+        let attempt = self.attempts.entry(peer).or_default();
+        let lost_count = attempt.count_lost_dials(now, max_silence) / addresses.len().max(1) as u32;
+        if lost_count > 0 {
+            profile = profile.assume_high_loss();
+        }
         if profile.is_lossy() {
             self.endpoint.duplicate_handshake(address);
         }
-        let attempt = self.attempts.entry(peer).or_default();
-        attempt.next_dial_at = Some(Instant::now() + profile.get_dial_interval());
+        let timing = profile.get_dial_timing(lost_count);
+        attempt.next_dial_at = Some(now + profile.get_dial_interval());
+        attempt.repetition_at = Some(now + 3 * timing.initial_rtt);
         attempt.dial_count += 1;
-        let timing = profile.get_dial_timing(attempt.unlinked_dial_count / addresses.len().max(1) as u32);
-        attempt.unlinked_dial_count += 1;
-        let interrupt = self.endpoint.dial_peer(peer, address, path_kind, &profile, timing);
-        attempt.dial_interrupt = Some((Instant::now() + profile.get_answer_timeout(), interrupt));
+        self.endpoint.dial_peer(peer, address, path_kind, &profile, timing);
         attempt.is_dialing = true;
         None
     }
@@ -223,15 +239,28 @@ impl LinkManager {
 mod tests {
     use super::*;
 
+    const MAX_AGE: Duration = Duration::from_secs(15);
+
     #[test]
-    fn beacon_interrupts_only_the_first_overdue_dial() {
-        let mut attempt = Attempt::default();
-        let interruptions = [3600, 0, 0].map(|overdue_after_s| {
-            let (interrupt, mut interrupted) = oneshot::channel();
-            attempt.dial_interrupt = Some((Instant::now() + Duration::from_secs(overdue_after_s), interrupt));
-            attempt.interrupt_overdue_dial();
-            interrupted.try_recv().is_ok()
-        });
-        assert_eq!(interruptions, [false, true, false]);
+    fn failed_dials_show_loss_only_if_the_peer_was_heard_before_the_last_datagram() {
+        let start = Instant::now();
+        let to_instant = |time_s| start + Duration::from_secs(time_s);
+        for (heard_s, expected) in [(1, [1, 2, 0]), (3, [0, 0, 0])] {
+            let mut attempt = Attempt { is_dialing: true, repetition_at: Some(to_instant(2)), ..Attempt::default() };
+            attempt.record_beacon(to_instant(heard_s));
+            assert_eq!([7, 10, 20].map(|time_s| attempt.count_lost_dials(to_instant(time_s), MAX_AGE)), expected);
+        }
+    }
+
+    #[test]
+    fn incoming_dial_shows_loss_only_soon_after_another_without_a_link() {
+        let (mut attempt, start) = (Attempt::default(), Instant::now());
+        let to_instant = |time_s| start + Duration::from_secs(time_s);
+        assert_eq!(
+            [0, 7, 30].map(|time_s| attempt.record_incoming_dial(to_instant(time_s), MAX_AGE)),
+            [false, true, false]
+        );
+        attempt.record_link();
+        assert!(!attempt.record_incoming_dial(to_instant(31), MAX_AGE));
     }
 }
