@@ -36,7 +36,7 @@ pub use self::summary_rows::{SUMMARY_TIME_STEP_MS, Summary, SummaryDecoder, Summ
 use crate::alias::{SEQUENCE_LIMIT, StreamId};
 use crate::envelope::Envelope;
 use crate::fleet::Fleet;
-use crate::header_block::{BlockKey, HeaderEntry};
+use crate::header_block::{BlockKey, HeaderBlock, HeaderEntry};
 use crate::header_message::{AliasWord, WORD_BITS};
 use crate::observation::FieldError;
 use crate::record::{SIGNATURE_BYTES, Signer};
@@ -241,6 +241,18 @@ impl Group {
         }
         envelopes.iter().try_for_each(|envelope| envelope.check_fields(fleet))?;
         Ok(envelopes)
+    }
+
+    /// Gives each part the kind under which `block` lists its members. Release 0.3.0 kept the indexes with which a group
+    /// arrived when the kinds were renumbered. The signature covers only their names.
+    pub fn set_kinds(&mut self, block: &HeaderBlock) -> Result<(), FieldError> {
+        for part in &mut self.parts {
+            let part_bits = HeaderDecoder::new(&part.rows).collect_bits()?;
+            if let Some((kind, _)) = block.iter_kinds().find(|(_, kind_bits)| kind_bits & part_bits != 0) {
+                part.kind = kind.0.into();
+            }
+        }
+        Ok(())
     }
 
     /// Replaces each part that has no member of `word` by its hash. Returns the members of the other parts.

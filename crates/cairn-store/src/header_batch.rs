@@ -27,6 +27,7 @@ fn read_compact_block(connection: &Connection, word: AliasWord, fleet: &Fleet) -
     let (mut block, mut read_bits) = (CompactBlock::new(key), 0);
     for mut group in list_groups(connection, key, word.bits)? {
         let needed = key.to_word(word.bits & !read_bits);
+        group.set_kinds(&stored).map_err(StoreError::from_index_damage)?;
         let group_bits = group.retain_parts(needed, fleet).map_err(StoreError::from_index_damage)?;
         read_bits |= group_bits;
         block.groups.extend((group_bits != 0).then_some(group));

@@ -79,6 +79,21 @@ fn a_relay_sends_one_kind_of_a_group_and_it_stays_verifiable() {
 }
 
 #[test]
+fn a_group_from_before_the_kinds_were_renumbered_verifies_with_the_kinds_of_its_block() {
+    let (mut fleet, (mut group, envelopes)) = (create_fleet(), sign_group(4));
+    fleet.model.kinds.reverse();
+    assert!(group.verify_headers(KEY, &fleet, &HashSigner).is_err());
+    let mut block = HeaderBlock::default();
+    envelopes
+        .iter()
+        .for_each(|envelope| _ = block.insert_entry(&HeaderEntry::from_envelope(envelope, &fleet).unwrap()));
+    group.set_kinds(&block).unwrap();
+    group.retain_parts(KEY.to_word(1), &fleet).unwrap();
+    let received = group.verify_headers(KEY, &fleet, &HashSigner).unwrap();
+    assert_eq!(list_ids(&received), list_ids(envelopes.iter().step_by(2)));
+}
+
+#[test]
 fn a_group_with_any_changed_bit_block_or_kind_yields_no_other_header() {
     let (mut fleet, (group, envelopes)) = (create_fleet(), sign_group(4));
     let encoded = group.encode_to_vec();
