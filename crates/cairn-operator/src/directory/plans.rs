@@ -80,7 +80,7 @@ impl Operator {
         file_starts.sort_unstable();
 
         let replacing_from = start_at.unwrap_or(Timestamp::MIN);
-        let early_links: Vec<_> = clip_contacts(contacts, replacing_from..file_start_at).collect();
+        let early_links: Vec<_> = clip_contacts(contacts, replacing_from.max(now)..file_start_at).collect();
         let clip_earlier = |contact: &Contact| {
             let is_same_pair = |link: &&Contact| {
                 [[link.node_a, link.node_b], [link.node_b, link.node_a]].contains(&[contact.node_a, contact.node_b])

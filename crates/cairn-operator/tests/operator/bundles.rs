@@ -229,6 +229,18 @@ fn permanent_link_of_a_robot_does_not_start_a_future_plan() {
 }
 
 #[test]
+fn expired_row_of_a_future_plan_does_not_end_a_running_link() {
+    let (_directory, mut operator) = create_fleet();
+    let year_ms = 365 * 86_400_000;
+    let link = Contact { start_at: 0, end_at: year_ms, node_a: STATION, node_b: ROBOT, ..build_contacts(0..1)[0] };
+    operator.set_plan(&[link]).unwrap();
+    let passes = build_contacts(60..70);
+    let contacts = [vec![Contact { start_at: -year_ms, end_at: 0, ..link }], passes.clone()].concat();
+    let draft = operator.draft_plan(None, &contacts, 20 * 60_000, QueuedPlans::KeepUnlessOverlapped).unwrap();
+    assert!(draft.contacts.contains(&Contact { end_at: passes[0].start_at, ..link }), "{:?}", draft.contacts);
+}
+
+#[test]
 fn future_plan_keeps_the_contacts_until_it_starts() {
     let (_directory, mut operator) = create_fleet();
     operator.set_plan(&build_contacts(0..100)).unwrap();
