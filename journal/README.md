@@ -145,6 +145,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [An eviction cut a download short](eviction-cuts-download-short.md)
 - [The examples said "enter", and then listed only some hazards](example-omits-hazards.md)
 - [A robot above its capacity evicted a copy at risk](excess-evicts-copy-at-risk.md)
+- [An expired row of next week's plan ended a running link](expired-row-ends-link.md)
 - [A failed mark of custody was never repeated](failed-custody-mark-is-not-repeated.md)
 - [A failed stat or read of an intact index discarded the control records](failed-read-discards-control-records.md)
 - [A station whose writes fail hides those behind it from relaying](failed-writes-block-relaying.md)
@@ -158,6 +159,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A full table stores headers that its next write deletes](full-table-flips-headers.md)
 - [A correction that is dated in the future hid a hazard](future-correction-hides-hazard.md)
 - [Ground without a cell centre had full recall, and its intent was never served](ground-without-cell-centre.md)
+- [A stored group of headers kept its old index of a kind](group-keeps-kind-index.md)
 - [A claim of history skipped the old members of a grown block](grown-block-escapes-history.md)
 - [The handshake jammed a pass that was far slower than published](handshake-jams-slow-pass.md)
 - [Later intents kept the next valley's old hazards away](history-limit-starves-intent.md)
@@ -209,7 +211,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A power loss beside small damage freed a put silently](power-loss-and-damage-hide-a-put.md)
 - [A pull discarded undos](pull-discards-undo.md)
 - [A satellite kept ranges from a station link that was already open](ranges-wait-on-open-station-link.md)
-- [A lease does not end for a robot with rare passes (open)](rare-passes-renew-lease.md)
+- [A lease did not end for a robot with rare passes](rare-passes-renew-lease.md)
 - [A passing read error freed intact records](read-errors-free-intact-records.md)
 - [A station that could not write kept claiming completeness](read-only-station-claims.md)
 - [A readmission revived the receipts of a replaced disk](readmission-revives-receipts.md)
@@ -224,7 +226,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [One key in `properties` made answers unreadable for the Rust client](reserved-key-breaks-answers.md)
 - [A restart made a station forget what it had lost](restart-forgets-missing-observation.md)
 - [A restarted station forgot which old headers it had left out](restart-forgets-omitted-history.md)
-- [A restart forgets the address of a host name](restart-forgets-resolved-address.md)
+- [A restart forgot the address of a host name](restart-forgets-resolved-address.md)
 - [A restart resets the replication lag](restart-resets-replication-lag.md)
 - [A satellite that restarted often kept an upload that it could not deliver](restarting-carrier-keeps-upload.md)
 - [A robot that restarted between passes never reported its wrong clock](restarts-hide-clock-error.md)

@@ -73,6 +73,10 @@ impl Store {
         })))
     }
 
+    pub fn get_directory(&self) -> &Path {
+        &self.0.volume.directory.path
+    }
+
     /// See [`StoreConfig::missing_record_count`].
     pub fn get_missing_record_count(&self) -> u64 {
         self.0.missing_record_count.load(Ordering::Relaxed)

@@ -28,7 +28,7 @@ impl PeerDirectory {
     pub fn new(handle: NodeHandle, emulation: Option<EmulationConfig>) -> Self {
         let mut directory = Self {
             snapshot: handle.get_snapshot(),
-            resolver: Resolver::default(),
+            resolver: Resolver::load(handle.store.get_directory()),
             addresses: BTreeMap::new(),
             planned_peers: BTreeSet::new(),
             handle,

@@ -1,11 +1,12 @@
 //! Turns host names into IP addresses, without ever making the caller wait.
 //!
 //! A robot's name server is reachable only during a pass, if at all. So the last answer stays valid until a new one
-//! replaces it, and each lookup has its own thread, where a timeout delays neither another name nor the store.
+//! replaces it, also across a restart, and each lookup has its own thread, where a timeout delays neither another name nor the store.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,9 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::address::LinkAddress;
+use crate::fleet::files::replace_file;
 
+const FILE_NAME: &str = "addresses.json";
 const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_LOOKUP_COUNT: usize = 128;
@@ -30,21 +33,53 @@ struct Entry {
     has_failed: bool,
 }
 
+/// The last answer for each name.
+struct AddressFile {
+    path: PathBuf,
+    saved: HashMap<LinkAddress, BTreeSet<SocketAddr>>,
+}
+
+impl AddressFile {
+    /// After a failure, the next answer for `address` tries again.
+    fn save_answer(&mut self, address: &LinkAddress, answer: BTreeSet<SocketAddr>) {
+        if self.saved.get(address) == Some(&answer) {
+            return;
+        }
+        let mut answers = self.saved.clone();
+        answers.insert(address.clone(), answer);
+        match replace_file(&self.path, &serde_json::to_vec(&answers).expect("addresses are valid JSON")) {
+            Ok(()) => self.saved = answers,
+            Err(error) => tracing::warn!(%address, "cannot save the answer for a host name: {error:#}"),
+        }
+    }
+}
+
 #[derive(Clone)]
 pub struct Resolver {
     entries: Arc<Mutex<HashMap<LinkAddress, Entry>>>,
     changed: Arc<Notify>,
     look_up: LookUp,
-}
-
-impl Default for Resolver {
-    fn default() -> Self {
-        let look_up: LookUp = |name, port| Ok((name, port).to_socket_addrs()?.collect());
-        Self { entries: Arc::default(), changed: Arc::default(), look_up }
-    }
+    /// Has its own lock, so that no caller waits for the disk.
+    file: Arc<Mutex<AddressFile>>,
 }
 
 impl Resolver {
+    /// Starts with the answers that were saved in `data_directory`, or with none if that file is unreadable.
+    pub fn load(data_directory: &Path) -> Self {
+        let path = data_directory.join(FILE_NAME);
+        let saved: HashMap<LinkAddress, BTreeSet<SocketAddr>> =
+            std::fs::read(&path).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or_default();
+        let build_entry =
+            |answer: &BTreeSet<_>| Entry { addresses: answer.iter().copied().collect(), ..Entry::default() };
+        let entries = saved.iter().map(|(address, answer)| (address.clone(), build_entry(answer))).collect();
+        Self {
+            entries: Arc::new(Mutex::new(entries)),
+            changed: Arc::default(),
+            look_up: |name, port| Ok((name, port).to_socket_addrs()?.collect()),
+            file: Arc::new(Mutex::new(AddressFile { path, saved })),
+        }
+    }
+
     /// Returns what is known of `address` now, and starts a lookup if one is due.
     pub fn resolve_address(&self, address: &LinkAddress) -> Vec<SocketAddr> {
         let (name, port) = match address {
@@ -69,6 +104,14 @@ impl Resolver {
     }
 
     fn record_result(&self, address: &LinkAddress, result: io::Result<Vec<SocketAddr>>) {
+        let answer = result.as_ref().ok().map(|addresses| addresses.iter().take(MAX_ADDRESS_COUNT).copied().collect());
+        self.update_entry(address, result);
+        if let Some(answer) = answer {
+            self.file.lock().save_answer(address, answer);
+        }
+    }
+
+    fn update_entry(&self, address: &LinkAddress, result: io::Result<Vec<SocketAddr>>) {
         let mut entries = self.entries.lock();
         let entry = entries.entry(address.clone()).or_default();
         entry.is_running = false;
@@ -94,11 +137,28 @@ mod tests {
 
     #[tokio::test]
     async fn last_answer_survives_a_failed_lookup() {
-        let resolver = Resolver { look_up: |_, port| Ok(vec![([127, 0, 0, 1], port).into()]), ..Resolver::default() };
+        let directory = tempfile::tempdir().unwrap();
+        let look_up: LookUp = |_, port| Ok(vec![([127, 0, 0, 1], port).into()]);
+        let resolver = Resolver { look_up, ..Resolver::load(directory.path()) };
         let address = "north.test:7701".parse().unwrap();
         assert_eq!(resolver.resolve_address(&address), []);
         resolver.wait_for_change().await;
         resolver.record_result(&address, Err(io::ErrorKind::TimedOut.into()));
         assert_eq!(resolver.resolve_address(&address), [([127, 0, 0, 1], 7701).into()]);
+    }
+
+    #[test]
+    fn last_answer_of_each_name_survives_restarts_without_a_name_server() {
+        let directory = tempfile::tempdir().unwrap();
+        let restart =
+            || Resolver { look_up: |_, _| Err(io::ErrorKind::TimedOut.into()), ..Resolver::load(directory.path()) };
+        let names = ["north.test:7701", "south.test:7701"].map(|text| text.parse().unwrap());
+        let build_answer = |host| vec![SocketAddr::from(([127, 0, 0, host], 7701))];
+        for (name, host) in [(&names[0], 1), (&names[1], 2), (&names[0], 3)] {
+            let resolver = restart();
+            resolver.record_result(name, Ok(build_answer(host)));
+            resolver.record_result(name, Err(io::ErrorKind::TimedOut.into()));
+        }
+        assert_eq!(names.map(|name| restart().resolve_address(&name)), [3, 2].map(build_answer));
     }
 }
