@@ -198,6 +198,27 @@ mod tests {
     }
 
     #[test]
+    fn an_observation_near_a_pole_is_located_at_its_first_contact() {
+        for (lat, lat_span, disc_lat, radius_m) in [
+            (89.0, 0.0, 89.01, 5000.0),
+            (89.9, 0.0, 89.93, 9000.0),
+            (89.9, 0.05, 89.95, 4000.0),
+            (89.99, 0.0, 89.995, 800.0),
+            (-89.99, 0.005, -89.99, 500.0),
+        ] {
+            let edge = Line::new((0.0, lat), (if lat < 89.5 && lat > 0.0 { 40.0 } else { 120.0 }, lat + lat_span));
+            let position = Position::from_degrees(disc_lat, edge.end.x * 0.8).unwrap();
+            let points = (0..=200_000).map(|step| edge.start + edge.delta() * (f64::from(step) / 2e5));
+            let is_outside = |point: &Coord| compute_distance_m(*point, position.to_coord()) > radius_m + 20.0;
+            let expected_m = measure_edge_m(Line::new(edge.start, points.take_while(is_outside).last().unwrap()));
+            let route = Route::new(edge.into(), 20.0, None, Resolution::Ten).unwrap();
+            let point = route.locate_observation(Footprint { position, radius_m, outline: None });
+            let is_close = point.is_some_and(|point| (point.offset_m - expected_m).abs() < 1.0);
+            assert!(is_close, "{point:?} at latitude {lat}, expected offset_m {expected_m}");
+        }
+    }
+
+    #[test]
     fn each_point_is_in_the_leg_of_its_time() {
         let legs = create_route().split_into_legs();
         assert!(legs.iter().map(|leg| leg.start_at).eq([0, HOUR_MS / 2, HOUR_MS, 3 * HOUR_MS / 2]));

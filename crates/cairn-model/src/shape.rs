@@ -234,7 +234,7 @@ impl Part {
             if !has_contact_by(fractions.end) {
                 return None;
             }
-            let length_m = (edge.dx() * neighbourhood.min_x_scale).hypot(edge.dy()) * METRES_PER_DEGREE;
+            let length_m = (edge.dx() * neighbourhood.get_max_x_scale()).hypot(edge.dy()) * METRES_PER_DEGREE;
             while (fractions.end - fractions.start) * length_m > TOLERANCE_M {
                 let middle = f64::midpoint(fractions.start, fractions.end);
                 fractions = if has_contact_by(middle) { fractions.start..middle } else { middle..fractions.end };

@@ -11,11 +11,32 @@ use crate::grid::EARTH_RADIUS_M;
 pub const METRES_PER_DEGREE: f64 = EARTH_RADIUS_M * std::f64::consts::PI / 180.0;
 /// Stands in for the length 0 of a degree of longitude at a pole.
 const MIN_X_SCALE: f64 = 1e-12;
+/// Above this stretch, which occurs only near a pole, the nearest point on the map is not that on the sphere.
+const MAX_FLAT_STRETCH: f64 = 1.05;
 
 /// Returns the great-circle distance between two points, whose coordinates must be finite.
 pub fn compute_distance_m(from: Coord, to: Coord) -> f64 {
     let to_lat_lng = |point: Coord| LatLng::new(point.y, point.x).expect("coordinates are finite");
     to_lat_lng(from).distance_m(to_lat_lng(to))
+}
+
+/// Returns the distance from `point` to `edge` without a map, by sampling the edge ever more finely around its nearest sample.
+fn search_distance_m(edge: Line, point: Coord) -> f64 {
+    const INTERVAL_COUNT: u32 = 16;
+    const LEVEL_COUNT: u32 = 8;
+    let (mut start, mut end, mut distance_m) = (0.0, 1.0, f64::INFINITY);
+    for _ in 0..LEVEL_COUNT {
+        let (step, mut nearest) = ((end - start) / f64::from(INTERVAL_COUNT), start);
+        distance_m = f64::INFINITY;
+        for fraction in (0..=INTERVAL_COUNT).map(|index| start + step * f64::from(index)) {
+            let sample_m = compute_distance_m(point, edge.start + edge.delta() * fraction);
+            if sample_m < distance_m {
+                (nearest, distance_m) = (fraction, sample_m);
+            }
+        }
+        (start, end) = (f64::max(nearest - step, 0.0), f64::min(nearest + step, 1.0));
+    }
+    distance_m
 }
 
 pub struct NearestPoint {
@@ -60,6 +81,11 @@ impl Neighbourhood {
         Self { bounds, min_x_scale, max_stretch: max_x_scale / min_x_scale }
     }
 
+    /// Returns the length of a degree of longitude, in degrees of latitude, on the side nearest to the equator.
+    pub fn get_max_x_scale(&self) -> f64 {
+        self.min_x_scale * self.max_stretch
+    }
+
     pub fn around_point(point: Coord, distance_m: f64) -> Self {
         Self::new(Rect::new(point, point), distance_m)
     }
@@ -93,6 +119,9 @@ impl Neighbourhood {
         let squared_degrees = find_nearest_point(edge, point, self.min_x_scale).squared_degrees;
         if !undecided.contains(&squared_degrees) {
             return squared_degrees < *undecided.start();
+        }
+        if self.max_stretch > MAX_FLAT_STRETCH && edge.start != edge.end {
+            return search_distance_m(edge, point) <= distance_m;
         }
         // The nearest point on the map is almost the nearest on the sphere: the distance is too long by at most a few
         // centimetres in 10 km at 70 degrees of latitude.
