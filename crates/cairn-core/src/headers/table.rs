@@ -242,8 +242,14 @@ impl HeaderTable {
     }
 
     /// Takes a reading of the clock. If it has stepped back, even across a restart, all the clocks that dated the claims
-    /// may have been ahead together, so the claims are withdrawn.
+    /// may have been ahead together, so the claims are withdrawn. A pause or a reset can hide such a step, so a satellite
+    /// withdraws its claim after those too. A robot would then have none after each start.
     pub fn apply_clock_reading(&mut self, now: Timestamp) -> TableChange {
+        if let Claims::Satellite(claim) = &mut self.claims
+            && self.clock_read_at.is_some_and(|previous| has_stepped(previous, now))
+        {
+            *claim = None;
+        }
         if !is_plausible_time(now) {
             return TableChange::default();
         }

@@ -214,6 +214,29 @@ fn a_claim_from_a_shared_clock_lead_ends_when_its_holder_is_corrected() {
 }
 
 #[test]
+fn a_satellite_that_is_paused_or_reset_across_the_correction_of_a_shared_lead_repeats_no_claim() {
+    for is_reset in [false, true] {
+        let mut fleet = TestFleet::new();
+        [STATION, SATELLITE].into_iter().for_each(|node| fleet.get_node(node).clock_offset_ms = HOUR_MS);
+        fleet.run_pass(STATION, SATELLITE, 10);
+        fleet.run_seconds(5);
+        let (hole, known_at) = (archive_capture(&mut fleet, HOLE, 0, 0, PayloadSource::Upload), fleet.now);
+        if is_reset {
+            fleet.get_node(SATELLITE).clock_offset_ms = -START;
+            fleet.run_seconds(5);
+        }
+        // After a reset, the first plausible reading continues where the last one ended.
+        fleet.now += if is_reset { HOUR_MS } else { 2 * HOUR_MS };
+        [STATION, SATELLITE].into_iter().for_each(|node| fleet.get_node(node).clock_offset_ms = 0);
+        fleet.run_pass(SATELLITE, ROVER, 10);
+        assert_not_hidden(&fleet, ROVER, hole, known_at);
+
+        relay_to_rover(&mut fleet);
+        assert_complete(&fleet, hole);
+    }
+}
+
+#[test]
 fn a_pause_of_the_receiver_does_not_hide_the_lead_of_the_sender() {
     for open_s in 1..10 {
         let mut fleet = TestFleet::new();
