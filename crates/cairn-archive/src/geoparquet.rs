@@ -151,10 +151,16 @@ fn split_line_at_antimeridian(vertices: &[[f64; 2]]) -> Vec<Vec<[f64; 2]>> {
         part.push([lon, lat]);
     }
     parts.push(part);
+    // A vertex on the antimeridian leaves a part without length, which readers take for invalid.
+    let has_length = |part: &Vec<[f64; 2]>| part.iter().any(|vertex| *vertex != part[0]);
+    if parts.iter().any(has_length) {
+        parts.retain(has_length);
+    }
     parts
 }
 
-/// Readers draw straight edges in degrees, so a footprint across the antimeridian is cut there.
+/// Readers draw straight edges in degrees, so a footprint across the antimeridian is cut there. Cutting leaves nothing of a
+/// polygon without area, so its exterior becomes a line.
 fn encode_footprint(footprint: &FootprintGeometry) -> ByteArray {
     let encode_line = |vertices: &Vec<[f64; 2]>| {
         let mut wkb = begin_wkb(WKB_LINE_STRING);
@@ -171,9 +177,10 @@ fn encode_footprint(footprint: &FootprintGeometry) -> ByteArray {
         FootprintGeometry::LineString(vertices) => {
             (WKB_MULTI_LINE_STRING, split_line_at_antimeridian(vertices).iter().map(encode_line).collect())
         }
-        FootprintGeometry::Polygon(rings) => {
-            (WKB_MULTI_POLYGON, split_rings_at_antimeridian(rings).iter().map(encode_polygon).collect())
-        }
+        FootprintGeometry::Polygon(rings) => match &split_rings_at_antimeridian(rings)[..] {
+            [] => return encode_footprint(&FootprintGeometry::LineString(rings[0].clone())),
+            polygons => (WKB_MULTI_POLYGON, polygons.iter().map(encode_polygon).collect()),
+        },
     };
     if parts.len() != 1 {
         parts.insert(0, [begin_wkb(collection_type), (parts.len() as u32).to_le_bytes().into()].concat());
@@ -263,5 +270,23 @@ impl<W: Write + Send> GeoParquetWriter<W> {
 
     pub fn finish(self) -> Result<W> {
         Ok(self.0.into_inner()?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_polygon_without_area_across_the_antimeridian_keeps_its_outline() {
+        let ring = vec![[179.999, 70.0], [-179.999, 70.0], [-179.998, 70.0], [179.999, 70.0]];
+        let wkb = encode_footprint(&FootprintGeometry::Polygon(vec![ring.clone()]));
+        assert_eq!(wkb.data(), encode_footprint(&FootprintGeometry::LineString(ring)).data());
+    }
+
+    #[test]
+    fn a_line_that_starts_on_the_antimeridian_has_no_part_without_length() {
+        let parts = split_line_at_antimeridian(&[[180.0, 70.0], [-179.9, 70.0]]);
+        assert!(parts.len() == 1 && parts[0] == [[-180.0, 70.0], [-179.9, 70.0]], "{parts:?}");
     }
 }
