@@ -44,6 +44,11 @@ pub struct Client {
     token: String,
 }
 
+/// Refuses the names that a URL drops from its path, so that the request would go to another resource.
+fn check_name(name: &str) -> Result<&str, Error> {
+    if matches!(name, "" | "." | "..") { Err(Error::InvalidName(name.into())) } else { Ok(name) }
+}
+
 impl Client {
     pub fn new(url: &str, token: &str) -> Result<Self, Error> {
         Self::with_options(url, token, ClientOptions::default())
@@ -139,16 +144,16 @@ impl Client {
 
     /// Creates or replaces the intent `name`, and returns it once it is durable.
     pub async fn put_intent(&self, name: &str, intent: &Intent) -> Result<Intent, Error> {
-        self.fetch_json(self.build_request(Method::PUT, &["intents", name]).json(intent)).await
+        self.fetch_json(self.build_request(Method::PUT, &["intents", check_name(name)?]).json(intent)).await
     }
 
     pub async fn get_intent(&self, name: &str) -> Result<Intent, Error> {
-        self.get_json(&["intents", name]).await
+        self.get_json(&["intents", check_name(name)?]).await
     }
 
     /// Tells a robot how much of the intent's ground is on board, and what its next passes are expected to add.
     pub async fn get_intent_progress(&self, name: &str) -> Result<IntentProgress, Error> {
-        self.get_json(&["intents", name, "progress"]).await
+        self.get_json(&["intents", check_name(name)?, "progress"]).await
     }
 
     pub async fn list_intents(&self) -> Result<IntentList, Error> {
@@ -157,7 +162,7 @@ impl Client {
 
     /// Returns false if the intent did not exist, which includes a retry after a lost response.
     pub async fn delete_intent(&self, name: &str) -> Result<bool, Error> {
-        match self.send_request(self.build_request(Method::DELETE, &["intents", name])).await {
+        match self.send_request(self.build_request(Method::DELETE, &["intents", check_name(name)?])).await {
             Err(error) if error.get_status() == Some(404) => Ok(false),
             result => result.map(|_| true),
         }

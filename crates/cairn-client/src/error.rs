@@ -30,6 +30,8 @@ impl Problem {
 pub enum Error {
     #[error("url {0:?} is not an http:// or https:// address, such as http://127.0.0.1:7700")]
     InvalidUrl(String),
+    #[error("name {0:?} is not valid for an intent, because a URL cannot have it as a path segment")]
+    InvalidName(String),
     /// The node answered with an error status.
     #[error("{} (HTTP {} {})", .0.detail, .0.status, .0.title)]
     Api(Box<Problem>),

@@ -67,6 +67,34 @@ async fn the_client_reads_the_deepest_properties_that_a_header_can_have() {
 }
 
 #[tokio::test]
+async fn an_intent_whose_name_a_url_would_drop_is_refused() {
+    let node = TestNode::start_robot();
+    let client = node.build_client(Scope::Write);
+    let intent = cairn_client::Intent::for_area("valley", "2027-01-01T00:00:00Z".parse().unwrap());
+    client.put_intent("progress", &intent).await.unwrap();
+    for name in [".", ".."] {
+        let errors = [
+            client.put_intent(name, &intent).await.err(),
+            client.get_intent(name).await.err(),
+            client.get_intent_progress(name).await.err(),
+            client.delete_intent(name).await.err(),
+        ];
+        assert!(errors.iter().all(|error| matches!(error, Some(cairn_client::Error::InvalidName(_)))), "{errors:?}");
+
+        let (token, body) = (node.get_token(Scope::Write), serde_json::to_string(&intent).unwrap());
+        let request = format!(
+            "PUT /v1/intents/{name} HTTP/1.1\r\nAuthorization: Bearer {token}\r\nContent-Type: application/json\r\n\
+             Connection: close\r\nContent-Length: {}\r\n\r\n{body}",
+            body.len()
+        );
+        let (mut stream, mut response) = (tokio::net::TcpStream::connect(node.address).await.unwrap(), String::new());
+        tokio::io::AsyncWriteExt::write_all(&mut stream, request.as_bytes()).await.unwrap();
+        tokio::io::AsyncReadExt::read_to_string(&mut stream, &mut response).await.unwrap();
+        assert!(response.starts_with("HTTP/1.1 400") && response.contains(r#""field":"name""#), "{response}");
+    }
+}
+
+#[tokio::test]
 async fn input_that_some_client_could_not_read_back_is_refused() {
     let node = TestNode::start_robot();
     let client = node.build_client(Scope::Write);
