@@ -281,6 +281,24 @@ fn a_watch_sees_the_loss_of_a_mark_that_had_outlived_its_correction() {
 }
 
 #[test]
+#[should_panic(expected = "the only valid correction has left no mark")]
+fn a_deleted_correction_between_sixteen_retracted_ones_keeps_its_mark() {
+    let disk = Disk::new(SATELLITE);
+    let store = disk.open_store();
+    let original = Sample::new(0, 9);
+    let corrections: Vec<_> = (64..81).map(|sequence| create_correction(sequence, &original)).collect();
+    corrections.iter().chain([&original]).for_each(|sample| receive_header(&store, sample));
+    let mut fleet = cairn_model::fleet::Fleet::clone(&create_fleet());
+    fleet.retractions.id_prefixes = corrections.iter().map(|sample| sample.envelope.id().to_prefix()).collect();
+    fleet.retractions.id_prefixes.remove(&corrections[8].envelope.id().to_prefix());
+    let count_marks = || store.find_corrections([original.envelope.id()]).unwrap().len();
+    delete_header_block(&store, 64);
+    assert!(count_marks() >= 16);
+    store.set_fleet(fleet.into());
+    assert_eq!(count_marks(), 1, "the only valid correction has left no mark");
+}
+
+#[test]
 fn a_run_of_corrections_displaces_no_mark_from_before_or_after_it() {
     let disk = Disk::new(SATELLITE);
     let store = disk.open_store();
