@@ -128,6 +128,9 @@ pub struct DriverReport {
     /// Set instead of `clock_error_ms` if the node disagrees with its only peer.
     #[prost(message, optional, tag = "9")]
     pub clock_disagreement: Option<ClockDisagreement>,
+    /// How many of [`Health::item_count`] are further aliases of an id.
+    #[prost(uint64, tag = "15")]
+    pub repeat_count: u64,
 }
 
 /// A difference between two clocks, of which either may be wrong. A station can tell from the peer's own report.

@@ -30,9 +30,10 @@ pub(crate) struct TieredBytes {
 pub(crate) struct ReportedCapacity {
     capacity_bytes: Mutex<u64>,
     tiered_bytes: Mutex<TieredBytes>,
-    /// See [`cairn_core::status::DriverReport`] for this and the next.
+    /// See [`cairn_core::status::DriverReport`] for this and the next two.
     pub nominal_bytes: u64,
     pub unidentified_loss_count: AtomicU64,
+    pub repeat_count: AtomicU64,
 }
 
 impl ReportedCapacity {
@@ -42,6 +43,7 @@ impl ReportedCapacity {
             tiered_bytes: Mutex::default(),
             nominal_bytes: config.measure_nominal_capacity(),
             unidentified_loss_count: AtomicU64::new(0),
+            repeat_count: AtomicU64::new(0),
         }
     }
 
@@ -58,6 +60,16 @@ impl NodeHandle {
             let loss_count = damage.list_unreported_losses().len() as u64;
             self.reported_capacity.unidentified_loss_count.store(loss_count, Ordering::Relaxed);
         }
+    }
+
+    /// Returns [`cairn_store::Store::read_repeat_count`], and keeps it for the next health record. After an error, the last
+    /// count stays.
+    pub(crate) fn update_repeat_count(&self) -> u64 {
+        let count = &self.reported_capacity.repeat_count;
+        if let Ok(repeat_count) = self.store.read_repeat_count() {
+            count.store(repeat_count, Ordering::Relaxed);
+        }
+        count.load(Ordering::Relaxed)
     }
 
     /// Measures the capacity, and reports it ahead of any later request if it has changed.
@@ -97,6 +109,7 @@ pub(crate) async fn poll_capacity(handle: NodeHandle, period: Duration) {
         let node = handle.clone();
         let update = move |_: &_| {
             node.update_damage();
+            node.update_repeat_count();
             node.update_capacity();
         };
         if handle.run_on_store(update).await.is_err() {

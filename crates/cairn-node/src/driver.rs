@@ -152,6 +152,7 @@ impl Driver {
             plan_number: snapshot.plan_number,
             missed_pass_count: self.missed_passes.update_count(now, &snapshot.plan, &snapshot.recent_passes),
             unidentified_loss_count: self.handle.reported_capacity.unidentified_loss_count.load(Ordering::Relaxed),
+            repeat_count: self.handle.reported_capacity.repeat_count.load(Ordering::Relaxed),
             nominal_capacity_bytes: Some(self.handle.reported_capacity.nominal_bytes),
             // The state machine adds what it knows of the clocks.
             ..DriverReport::default()

@@ -64,6 +64,14 @@ impl Store {
         Ok(envelopes)
     }
 
+    /// Returns how many more aliases than ids the whole payloads have.
+    pub fn read_repeat_count(&self) -> Result<u64> {
+        self.read_index(|connection| {
+            let mut statement = connection.prepare_cached("SELECT repeat_count FROM state")?;
+            Ok(statement.query_row([], |row| row.get::<_, i64>(0))?.cast_unsigned())
+        })
+    }
+
     /// Returns whether `alias` is durably in the custody class.
     pub fn is_in_custody(&self, alias: Alias) -> Result<bool> {
         let sql = "SELECT 1 FROM alias_words WHERE stream = ? AND word = ? AND custody & ?";

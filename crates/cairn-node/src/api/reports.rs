@@ -73,7 +73,9 @@ fn convert_health(health: &status::Health, reported_at: Timestamp) -> Health {
     });
     Health {
         reported_at: convert_time(reported_at),
-        observation_count: health.item_count,
+        observation_count: health
+            .item_count
+            .saturating_sub(health.driver_report.map_or(0, |report| report.repeat_count)),
         backlog_count: health.backlog_count,
         backlog_bytes: health.backlog_bytes,
         used_bytes: health.used_bytes,

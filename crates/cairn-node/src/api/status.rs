@@ -22,9 +22,14 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
     let node = api.node.clone();
     let read_store = move |store: &Store| {
         let capacity = node.update_capacity();
-        Ok::<_, StoreError>((capacity, store.read_damage_report()?, describe_archive(&node, &capacity)?))
+        Ok::<_, StoreError>((
+            capacity,
+            node.update_repeat_count(),
+            store.read_damage_report()?,
+            describe_archive(&node, &capacity)?,
+        ))
     };
-    let (capacity, damage, archive) = api.node.run_on_store(read_store).await??;
+    let (capacity, repeat_count, damage, archive) = api.node.run_on_store(read_store).await??;
     let archive_warning = archive
         .as_ref()
         .and_then(|archive| archive.error.as_ref())
@@ -75,7 +80,7 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
             .filter(|_| status.is_catching_up),
         live_stream_count: status.live_stream_count,
         full: status.is_full,
-        observation_count: status.item_count,
+        observation_count: status.item_count.saturating_sub(repeat_count),
         position: status.position.map(convert_position),
         backlog: Backlog {
             count: status.backlog_count,

@@ -42,6 +42,7 @@ const MIGRATIONS: &[Migration] = &[
     Migration { sql: include_str!("migrations/pack_recovery.sql"), backfill: None },
     // Release 0.3.0 derived the blocks under the manifest of the node's enrolment.
     Migration { sql: include_str!("migrations/unindexed_headers.sql"), backfill: Some(Backfill::HeaderBlocks) },
+    Migration { sql: include_str!("migrations/repeated_ids.sql"), backfill: None },
 ];
 
 /// Refuses an index that a newer release has migrated further.

@@ -120,7 +120,8 @@ fn an_id_with_two_aliases_is_listed_once_and_survives_either() {
     let samples = [1, 2].map(|sequence| Sample::with_metadata(sequence, 9, metadata.clone()));
     let [id, other_id] = samples.each_ref().map(|sample| receive_sample(&store, sample).unwrap().id);
     assert_eq!((id, store.find_envelopes(id).unwrap().len()), (other_id, 2));
-    for sample in &samples {
+    for (sample, repeat_count) in samples.iter().zip([1, 0]) {
+        assert_eq!(store.read_repeat_count().unwrap(), repeat_count);
         let listed = list_sequences(&store, &ListingFilter::default(), &mut 0);
         assert_eq!(listed, [sample.alias().sequence]);
         assert_eq!(store.find_items(&create_disc(metadata.position, 0.0), |_| true).unwrap().len(), 1);

@@ -1,4 +1,4 @@
-//! What a robot's answer has of other robots' observations. A test with `should_panic` shows an open bug.
+//! What a robot's answer has of other robots' observations.
 
 use cairn_client::{Answer, PutParameters, QueryRequest};
 use cairn_model::fleet::Role;
@@ -87,7 +87,6 @@ async fn an_intent_for_a_named_area_brings_the_hazards_at_its_edge() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the repeat counts as another observation")]
 async fn a_put_that_is_repeated_after_its_eviction_counts_once() {
     let mut scenario = build_scenario(1, 1, 2);
     scenario.nodes[0].storage_bytes = 1 << 20;
@@ -101,4 +100,6 @@ async fn a_put_that_is_repeated_after_its_eviction_counts_once() {
     station.wait_for_status("has caught up", |status| !status.catching_up).await;
     assert_eq!(station.list_ids().await.unwrap().len(), 2);
     assert_eq!(station.get_status().await.observation_count, 2, "the repeat counts as another observation");
+    let nodes = station.get_client().get_fleet().await.unwrap().nodes;
+    assert_eq!(nodes[station.get_id().index()].health.as_ref().unwrap().observation_count, 2);
 }
