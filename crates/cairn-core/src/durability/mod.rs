@@ -8,7 +8,7 @@
 
 pub mod archive;
 pub mod completeness;
-mod incarnations;
+pub mod incarnations;
 pub mod issuer;
 pub mod last_copies;
 pub mod ledger;

@@ -19,8 +19,10 @@ use super::harness::*;
 use crate::Node;
 use crate::config::NodeConfig;
 use crate::driver::{Action, Event};
+use crate::durability::incarnations::IncarnationLog;
 
 const THIRD_STATION: NodeId = NodeId(5);
+const FOURTH_STATION: NodeId = NodeId(6);
 
 /// Returns how many items a robot offers from a cache of one, of `age_ms`, on ground that a neighbour demands.
 fn count_neighbor_copies(age_ms: i64, is_relaying: bool) -> usize {
@@ -67,8 +69,13 @@ fn list_relayed_after(sender: NodeId, receiver: NodeId, item_count: u32, records
         loss: 0.0,
     });
     config.plan = Arc::new(ContactPlan::new(contacts.into()));
-    let third = Member { name: "station-2".into(), role: Role::Station, is_revoked: false };
-    Arc::make_mut(&mut config.fleet).nodes.extend((!records.is_empty()).then_some(third));
+    for name in ["station-2", "station-3"].into_iter().filter(|_| !records.is_empty()) {
+        Arc::make_mut(&mut config.fleet).nodes.push(Member {
+            name: name.into(),
+            role: Role::Station,
+            is_revoked: false,
+        });
+    }
     let (held, template): (AliasSet, _) = ((0..item_count).map(create_alias).collect(), create_item(0));
     let mut station = Node::new(config, RestoredState { held: held.clone(), ..Default::default() }, START);
     let to_event = |message: Message| Event::Message { peer: SATELLITE, bytes: message.into_bytes() };
@@ -117,6 +124,38 @@ fn station_loads_its_sole_copies_first_while_another_recovers() {
     ];
     let relayed = list_relayed_after(STATION, SECOND_STATION, 200, &records);
     assert_eq!(AliasSet::from_iter(relayed[..10].iter().copied()), (100..110).map(create_alias).collect());
+}
+
+/// Returns the records that `station` signs on its first disk, on an empty one, and once it has heard of the first.
+pub(super) fn sign_disk_replacement(station: NodeId) -> [Record; 3] {
+    let sign_log =
+        |log: &IncarnationLog, version| sign_record(RecordKind::INCARNATIONS, 0, station, version, log.get_record());
+    let (earlier, mut log) = (sign_log(&IncarnationLog::start(None, None, 1), 1), IncarnationLog::start(None, None, 2));
+    let first = sign_log(&log, 2);
+    log.record_unknown_ancestor(3);
+    log.add_ancestors([&earlier, &first].into_iter(), true);
+    [earlier, first, sign_log(&log, 3)]
+}
+
+#[test]
+fn station_loads_the_copies_with_the_fewest_receipts_first_after_a_wipe() {
+    let [_, first, informed] = sign_disk_replacement(SECOND_STATION);
+    let list_first = |record: &Record| {
+        let records = [
+            record.clone(),
+            sign_receipt(SECOND_STATION, 2, &[]),
+            sign_incarnations(THIRD_STATION, 1, &[1], &[]),
+            sign_receipt(THIRD_STATION, 1, &Vec::from_iter((0..100).chain(110..200))),
+            sign_incarnations(FOURTH_STATION, 1, &[1], &[]),
+            sign_receipt(FOURTH_STATION, 1, &Vec::from_iter((0..100).chain(120..200))),
+        ];
+        let relayed = list_relayed_after(STATION, SECOND_STATION, 200, &records);
+        [0, 10].map(|index| AliasSet::from_iter(relayed[index..index + 10].iter().copied()))
+    };
+    let expected = [100..110, 110..120].map(|sequences| AliasSet::from_iter(sequences.map(create_alias)));
+    assert_eq!(list_first(&informed), expected);
+    // The record of a new station is no news of a loss.
+    assert_ne!(list_first(&first), expected);
 }
 
 #[test]

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
-use cairn_model::claim::Incarnations;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::Item;
 use cairn_model::record::Record;
@@ -12,11 +11,11 @@ use cairn_model::record_body::Booking;
 use cairn_model::transfer::{Priority, TransferClass};
 use prost::Message as _;
 
+use super::exposed_copies::ExposedCopies;
 use super::link::RelayLink;
 use super::schedule::{Backlog, HORIZON_CYCLES, Holding, Pass, Schedule};
 use crate::contacts::iter_coming_contacts;
 use crate::context::Context;
-use crate::durability::last_copies::collect_listed;
 use crate::forwarding::MAX_SPARE_COUNT;
 use crate::link::connection::Link;
 use crate::link::table::LinkTable;
@@ -64,33 +63,6 @@ struct LoadPlan<'a> {
 }
 
 impl LoadPlan<'_> {
-    /// Returns the oldest members of `aliases` that a known loss may have left at this station alone, and that the satellite
-    /// lacks. Bookings do not count for these, because a booked carrier may have delivered them to the disk that was lost.
-    fn select_sole_copies(&self, aliases: &AliasSet) -> AliasSet {
-        let Services { context, records, ledger, links, .. } = self.services;
-        let is_recovering = |record: &Incarnations| {
-            // A new station catches up too, but has revoked no incarnation.
-            record.history.as_ref().is_some_and(|history| {
-                (history.is_recovering && !record.revoked.is_empty()) || !history.lost.streams.is_empty()
-            })
-        };
-        let mut stations = context.fleet().iter_role(Role::Station);
-        let mut sole_copies = AliasSet::new();
-        if stations.any(|station| ledger.get_incarnations(station).is_some_and(is_recovering)) {
-            sole_copies = aliases.clone();
-        } else if context.fleet().nodes.iter().any(|member| member.role == Role::Station && member.is_revoked) {
-            for (stream, sequences) in aliases.iter_streams() {
-                let listed = collect_listed(records, stream, |author| context.fleet().get_role(author).is_none());
-                sole_copies.insert_stream(stream, listed & sequences);
-            }
-        }
-        if !sole_copies.is_empty() {
-            sole_copies.remove_all(&ledger.collect_receipted(|author| author != context.id()));
-            sole_copies.remove_all(links[self.satellite].holdings());
-        }
-        self.groups.select_for_relay(RelayWindow::OLDEST_FIRST, &sole_copies, MAX_SPARE_COUNT)
-    }
-
     /// Selects from `aliases` by what this pass adds to the chance that they arrive in time.
     fn rank_backlog(&self, state: &mut RelayLink, schedule: &mut Schedule, aliases: &AliasSet, unsaved: &AliasSet) {
         let Services { context, links, .. } = self.services;
@@ -302,7 +274,7 @@ impl Relay {
         state.is_relaying = !running.is_empty();
         state.urgencies.clear();
         state.sample_window = None;
-        state.sole_copies = AliasSet::new();
+        state.exposed = ExposedCopies::default();
         if state.is_relaying {
             let context = &services.context;
             state.update_sizes(context, &services.inventory, &services.links[peer]);
@@ -321,14 +293,14 @@ impl Relay {
             state.is_limited =
                 state.has_slow_link || state.window.has_excess_backlog || pass_count >= MAX_RANKED_PASS_COUNT;
             let plan = LoadPlan { services, groups, satellite: peer, receipts: &running };
-            let sole_copies = plan.select_sole_copies(&aliases);
+            let exposed = ExposedCopies::select(services, groups, peer, &aliases);
             if state.is_limited {
                 plan.sample_backlog(&mut state, aliases);
             } else {
                 plan.rank_backlog(&mut state, schedule, &aliases, &unsaved);
             }
-            state.add_redundant(&sole_copies);
-            state.sole_copies = sole_copies;
+            state.add_redundant(exposed.aliases());
+            state.exposed = exposed;
         } else {
             self.schedule = None;
             self.has_excess_backlog = false;

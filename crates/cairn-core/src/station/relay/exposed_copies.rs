@@ -1,0 +1,88 @@
+//! The copies that a known loss may have left at this station and at most one other. Satellites are loaded with them first.
+
+use cairn_model::Timestamp;
+use cairn_model::alias::AliasSet;
+use cairn_model::claim::Incarnations;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::item::Item;
+use cairn_model::record::RecordKind;
+
+use crate::durability::last_copies::collect_listed;
+use crate::forwarding::MAX_SPARE_COUNT;
+use crate::planner::score::to_score;
+use crate::relay_order::RelayWindow;
+use crate::services::Services;
+use crate::station::backlog::ReplicationBacklog;
+
+/// The gain of loading a copy that one other station has receipted, relative to one that none has. Losses are
+/// correlated, and a station that is down cannot void its receipts.
+const RECEIPTED_GAIN: f32 = 0.25;
+
+#[derive(Default)]
+pub struct ExposedCopies {
+    aliases: AliasSet,
+    /// The members of `aliases` that another station has a valid receipt for.
+    receipted: AliasSet,
+    /// No known loss includes a later capture.
+    captured_before: Timestamp,
+}
+
+/// Returns when this station received the latest record of a loss that is not yet repaired.
+fn find_loss_time(Services { context, records, ledger, .. }: &Services) -> Option<Timestamp> {
+    let has_loss = |record: &Incarnations| {
+        record.is_recovering_from_loss() || record.history.as_ref().is_some_and(|it| !it.lost.streams.is_empty())
+    };
+    let stations = context.fleet().iter_role(Role::Station);
+    let losing_stations = stations.filter(|station| ledger.get_incarnations(*station).is_some_and(has_loss));
+    losing_stations
+        .filter_map(|station| Some(records.get_singleton(RecordKind::INCARNATIONS, station)?.received_at))
+        .max()
+}
+
+impl ExposedCopies {
+    /// Selects the oldest of `aliases` that `satellite` lacks. Bookings do not count, because a booked carrier may have
+    /// delivered its load to the disk that was lost.
+    pub fn select(services: &Services, groups: &ReplicationBacklog, satellite: NodeId, aliases: &AliasSet) -> Self {
+        let Services { context, records, ledger, links, .. } = services;
+        let fleet = context.fleet();
+        let has_revoked_station = fleet.nodes.iter().any(|member| member.role == Role::Station && member.is_revoked);
+        let loss_time = find_loss_time(services);
+        let mut sole = AliasSet::new();
+        if loss_time.is_some() {
+            sole = aliases.clone();
+        } else if has_revoked_station {
+            for (stream, sequences) in aliases.iter_streams() {
+                let listed = collect_listed(records, stream, |author| fleet.get_role(author).is_none());
+                sole.insert_stream(stream, listed & sequences);
+            }
+        }
+        sole.remove_all(links[satellite].holdings());
+        if sole.is_empty() {
+            return Self::default();
+        }
+        let mut receipted = AliasSet::new();
+        for station in fleet.iter_role(Role::Station).filter(|station| *station != context.id()) {
+            let stored = ledger.collect_receipted(|author| author == station);
+            receipted.remove_all(&stored);
+            receipted.insert_all(&sole.intersection(&stored));
+            sole.remove_all(&stored);
+        }
+        let [mut aliases, receipted] =
+            [sole, receipted].map(|set| groups.select_for_relay(RelayWindow::OLDEST_FIRST, &set, MAX_SPARE_COUNT));
+        aliases.insert_all(&receipted);
+        // A revocation has no time.
+        let captured_before = loss_time.filter(|_| !has_revoked_station).unwrap_or(Timestamp::MAX);
+        Self { aliases, receipted, captured_before }
+    }
+
+    pub fn aliases(&self) -> &AliasSet {
+        &self.aliases
+    }
+
+    /// Returns the score of `item`, or `None` if it is not exposed. Every saved observation counts equally.
+    pub fn compute_score(&self, item: &Item) -> Option<f32> {
+        let is_exposed = self.aliases.contains(item.alias) && item.captured_at <= self.captured_before;
+        let gain = if self.receipted.contains(item.alias) { RECEIPTED_GAIN } else { 1.0 };
+        is_exposed.then(|| to_score(gain, item.size_bytes))
+    }
+}
