@@ -42,8 +42,6 @@ const REQUEST_LIFETIME_CYCLES: i64 = 8;
 const MAX_REQUEST_DELAY_CYCLES: f32 = 1.5;
 /// The needed copies that fill a robot's uplinks for a cycle, at the mission's rates and sizes.
 const STOCK_COUNT: u64 = 1024;
-/// A robot takes relays ahead of prefetch for this long after a pass in which it had nothing left to send.
-const IDLE_UPLINK_CYCLES: i64 = 2;
 /// A robot keeps a relayed copy for one to two times this long, unless it needs the space for its own captures.
 const PROTECTION_CYCLES: i64 = 1;
 /// Comparing sets costs time in proportion to their size, so the period between comparisons does too.
@@ -186,8 +184,6 @@ struct LinkState {
     precedes_prefetch: bool,
     /// Whether the peer has stated [`RelayNeed::takes_records`].
     takes_records: bool,
-    /// The time of the last review, if this robot then had nothing to send to a hub.
-    idle_at: Option<Timestamp>,
     /// What this robot held at its last list. `None` before the first.
     reviewed: Option<AliasSet>,
     list_timer: Timer,
@@ -220,8 +216,6 @@ pub struct RobotRelay {
     /// On a robot: what it has been sent ahead of prefetch, in this period of [`PROTECTION_CYCLES`] and in the last.
     accepted: [AliasSet; 2],
     protection_timer: Timer,
-    /// On a robot: when a link to a hub last ended with nothing to send.
-    idle_at: Option<Timestamp>,
 }
 
 impl RobotRelay {
@@ -295,7 +289,7 @@ impl RobotRelay {
     }
 
     pub fn remove_link(&mut self, peer: NodeId) {
-        self.idle_at = self.links.remove(&peer).and_then(|state| state.idle_at).or(self.idle_at);
+        self.links.remove(&peer);
     }
 
     fn is_invited(&self, peer: NodeId) -> bool {
@@ -455,7 +449,6 @@ impl RobotRelay {
             self.has_running_target = targets.has_running_station;
             !targets.stations.is_empty()
         } else {
-            state.idle_at = link.queue().is_empty().then_some(context.now);
             state.has_invitation
         };
         if !has_target {
@@ -464,10 +457,9 @@ impl RobotRelay {
         if state.list_timer.poll(context.now, compute_review_period_ms(state.listed.len())) {
             self.window = collect_targets(context, records).window;
             let previous = state.reviewed.replace(inventory.held().clone());
-            let was_idle = context.is_within_cycles(self.idle_at.unwrap_or(context.started_at), IDLE_UPLINK_CYCLES);
             if previous.is_none() {
                 let takes_records = context.config.download_budget.bytes_per_day.is_none();
-                let need = RelayNeed { precedes_prefetch: was_idle, takes_records, ..RelayNeed::default() };
+                let need = RelayNeed { precedes_prefetch: true, takes_records, ..RelayNeed::default() };
                 link.send_urgent(Message::RelayNeed(need));
             }
             let gained = inventory.held().difference(previous.as_ref().unwrap_or(&AliasSet::new()));

@@ -25,7 +25,7 @@ const BATCH_DIVISOR: u64 = 16;
 /// The maximum number of bytes, beyond what is needed, that one eviction takes from pinned payloads.
 const MAX_PINNED_BATCH_BYTES: u64 = 16 << 20;
 /// A ranking of fewer payloads than this costs little, so it takes nothing extra from what stations still need.
-const MIN_BATCHED_COUNT: usize = 1024;
+pub const MIN_BATCHED_COUNT: usize = 1024;
 /// A partial payload written this recently may get further ranges, so only what a station needs displaces it.
 const PARTIAL_IDLE_MS: i64 = 60_000;
 /// A ranking that found too little to evict is not repeated for this long, unless the cache grows.
@@ -49,6 +49,7 @@ pub enum Tier {
     Endangered,
 }
 
+#[derive(Clone, Copy)]
 pub struct Victim {
     pub tier: Tier,
     pub score: f32,
@@ -142,6 +143,19 @@ pub fn select_victims(ranked: &[Victim], shortfall_bytes: u64, batch_bytes: u64)
         is_needed
     };
     &ranked[..ranked.iter().take_while(is_needed).count()]
+}
+
+/// Returns `victims` without the last of those for which `is_needed` holds, up to `surplus_bytes` of them.
+pub fn spare_victims(victims: &[Victim], mut surplus_bytes: u64, is_needed: impl Fn(&Victim) -> bool) -> Vec<Victim> {
+    let is_evicted = |victim: &&Victim| {
+        let size_bytes = get_allocated_bytes(victim.size_bytes);
+        let is_spared = is_needed(victim) && size_bytes <= surplus_bytes;
+        surplus_bytes -= if is_spared { size_bytes } else { 0 };
+        !is_spared
+    };
+    let mut evicted: Vec<_> = victims.iter().rev().filter(is_evicted).copied().collect();
+    evicted.reverse();
+    evicted
 }
 
 #[derive(Default)]

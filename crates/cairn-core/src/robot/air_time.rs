@@ -6,9 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_model::Timestamp;
 use cairn_model::fleet::NodeId;
+use cairn_model::message::Offer;
 use cairn_model::transfer::TransferClass;
 
 use super::allowance::UploadAllowance;
+use crate::admission::offers::OfferDecision;
 use crate::context::Context;
 use crate::inventory::Inventory;
 use crate::link::connection::Link;
@@ -35,6 +37,10 @@ pub struct AirTime {
     counted_until: BTreeMap<NodeId, Timestamp>,
     /// The peers of those links on which the driver has polled a transfer.
     sending_peers: BTreeSet<NodeId>,
+    /// The peers whose latest granted offer has payloads for stations.
+    relaying_peers: BTreeSet<NodeId>,
+    /// The robots from which this one has taken air time for its relays.
+    yielding_peers: BTreeSet<NodeId>,
 }
 
 impl AirTime {
@@ -87,6 +93,31 @@ impl AirTime {
     pub fn remove_link(&mut self, peer: NodeId) {
         self.counted_until.remove(&peer);
         self.sending_peers.remove(&peer);
+        self.relaying_peers.remove(&peer);
+        self.yielding_peers.remove(&peer);
+    }
+
+    pub fn record_grants(&mut self, peer: NodeId, offer: &Offer, decisions: &[OfferDecision]) {
+        let granted = offer.entries.iter().zip(decisions).filter(|(_, decision)| decision.is_grant());
+        match granted.map(|(entry, _)| entry.get_class()).min() {
+            Some(TransferClass::Archive | TransferClass::Replication) => _ = self.relaying_peers.insert(peer),
+            Some(_) => _ = self.relaying_peers.remove(&peer),
+            None => {}
+        }
+    }
+
+    /// Returns this robot's new share of a half-duplex `link` to another robot, if it must change. The directions have
+    /// equal shares unless only one has payloads for stations.
+    pub fn poll_relay_share(&mut self, context: &Context, inventory: &Inventory, link: &Link) -> Option<f64> {
+        let (peer, queue) = (link.peer(), link.queue());
+        let is_peer_relaying = self.relaying_peers.contains(&peer) && inventory.has_reservations(peer);
+        let is_only_relay = queue.has_class(TransferClass::Replication) && !is_peer_relaying;
+        if link.budget().is_half_duplex() && is_only_relay && !queue.is_reply_overdue(context.now) {
+            self.yielding_peers.insert(peer);
+            (link.budget().air_time_share() < RELAY_UPLOAD_SHARE - 0.01).then_some(RELAY_UPLOAD_SHARE)
+        } else {
+            self.yielding_peers.remove(&peer).then_some(0.5)
+        }
     }
 
     /// Counts the air time of `link` since the last call. Returns the uploads' new share if it must change.

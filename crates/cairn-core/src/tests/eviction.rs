@@ -1,4 +1,5 @@
 mod last_copies;
+mod relays;
 mod staging;
 
 use cairn_model::fleet::NodeId;

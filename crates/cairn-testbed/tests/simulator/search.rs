@@ -51,9 +51,8 @@ fn silent_remaining_station_causes_no_violation_at_any_run_seed() {
     assert_eq!((1..=8).into_par_iter().flat_map_iter(find_violations).collect::<Vec<_>>(), []);
 }
 
-/// Observations miss a deadline of promise 5, and every station that holds them is then wiped.
+/// Every station that holds these observations is wiped, and the last route leads through a second robot.
 #[test]
-#[should_panic(expected = "observations that had a route to another station are lost")]
 fn observation_reaches_a_third_station_before_the_first_two_are_wiped() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/open_failures/109483-wiped-before-relaying");
     let mut trials = (1..=6).map(|seed| Trial { seed, scenario: Scenario::load(&directory).unwrap() });

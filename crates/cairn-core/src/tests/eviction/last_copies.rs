@@ -10,6 +10,7 @@ use cairn_model::transfer::TransferClass::{Archive, Delivery};
 
 use super::*;
 use crate::persistence::EntryKey;
+use crate::tests::relay::sign_disk_replacement;
 
 const THIRD_STATION: NodeId = NodeId(5);
 
@@ -230,15 +231,69 @@ fn full_satellite_drops_no_custody_on_the_receipt_of_a_station_that_has_been_sil
 }
 
 #[test]
-fn downloads_after_the_news_leave_half_of_the_store_to_captures_until_a_further_loss() {
-    let mut robot = create_node(SECOND_ROBOT, SATELLITE);
-    report_wipes(&mut robot, SATELLITE, &[STATION, SECOND_STATION]);
-    cache_items(&mut robot, SATELLITE, 0..20);
+fn downloads_from_a_station_after_the_news_leave_half_of_the_store_to_captures_until_a_further_loss() {
+    let mut robot = create_node(SECOND_ROBOT, THIRD_STATION);
+    report_wipes(&mut robot, THIRD_STATION, &[STATION, SECOND_STATION]);
+    cache_items(&mut robot, THIRD_STATION, 0..20);
     assert_eq!(robot.list_custody().len(), 11);
     restart_and_link(&mut robot, SATELLITE);
     assert_eq!(robot.list_custody().len(), 11);
     report_wipes(&mut robot, SATELLITE, &[THIRD_STATION]);
     assert_eq!(robot.list_custody().len(), 20);
+}
+
+#[test]
+fn downloads_from_a_satellite_after_the_news_leave_half_of_the_store_to_captures_until_their_receipts() {
+    let mut robot = create_node(SECOND_ROBOT, SATELLITE);
+    report_wipes(&mut robot, SATELLITE, &[STATION, SECOND_STATION]);
+    for sequence in 0..20 {
+        if offer_item(&mut robot, SATELLITE, sequence, Delivery) == OfferStatus::Granted {
+            cache_items(&mut robot, SATELLITE, sequence..sequence + 1);
+        }
+    }
+    assert_eq!((robot.held.len(), robot.list_custody().len()), (11, 11));
+    restart_and_link(&mut robot, SATELLITE);
+    assert_eq!(offer_item(&mut robot, SATELLITE, 11, Delivery), OfferStatus::NoSpace);
+    for station in [STATION, SECOND_STATION] {
+        robot.pass_record(SATELLITE, &sign_receipt(station, 2, &Vec::from_iter(0..11)));
+    }
+    robot.advance_clock(1000);
+    assert_eq!(offer_item(&mut robot, SATELLITE, 11, Delivery), OfferStatus::Granted);
+}
+
+#[test]
+fn capture_or_upload_evicts_no_copy_at_risk_that_no_station_is_known_to_hold() {
+    for (id, peer) in [(SECOND_ROBOT, SATELLITE), (SATELLITE, SECOND_ROBOT)] {
+        for is_later_arrival in [false, true] {
+            let mut node = create_node(id, peer);
+            cache_items(&mut node, peer, 0..20 - u32::from(is_later_arrival));
+            node.reopen_link(peer, if is_later_arrival { 0 } else { 30 * CYCLE_MS });
+            report_wipes(&mut node, peer, &[STATION, SECOND_STATION]);
+            cache_items(&mut node, peer, 20 - u32::from(is_later_arrival)..20);
+            let evicted_before = node.node.get_status().counters.evicted_count;
+            if id == SATELLITE {
+                offer_item(&mut node, peer, 20, Archive);
+            } else {
+                node.pass_event(Event::PutRequested { request: 1, size_bytes: SIZE_BYTES });
+            }
+            assert_eq!(node.node.get_status().counters.evicted_count, evicted_before, "{id:?} {is_later_arrival}");
+        }
+    }
+}
+
+#[test]
+fn node_that_has_no_earlier_record_of_two_wiped_stations_takes_a_copy_into_custody() {
+    for (is_wiped, has_first_record) in [(false, false), (true, false), (true, true)] {
+        let mut robot = configure_small_node(Harness::new(SECOND_ROBOT).config, SATELLITE);
+        cache_items(&mut robot, SATELLITE, 0..1);
+        for station in [STATION, SECOND_STATION] {
+            let [_, first, informed] = sign_disk_replacement(station);
+            let records = [(&first, has_first_record || !is_wiped), (&informed, is_wiped)];
+            records.iter().filter(|(_, is_sent)| *is_sent).for_each(|(record, _)| robot.pass_record(SATELLITE, record));
+        }
+        robot.advance_clock(1000);
+        assert_eq!(robot.list_custody().len(), usize::from(is_wiped), "{is_wiped} {has_first_record}");
+    }
 }
 
 #[test]

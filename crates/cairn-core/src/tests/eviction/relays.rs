@@ -1,0 +1,107 @@
+//! What a full robot keeps and takes of the copies that a station still needs.
+
+use std::sync::Arc;
+
+use cairn_model::alias::AliasSet;
+use cairn_model::item::Item;
+use cairn_model::message::RelayNeed;
+use cairn_model::plan::{Contact, ContactPlan};
+use cairn_model::record_body::RelayRequest;
+
+use super::*;
+
+/// Returns a robot with a link to `peer` and 20 cached items, which fill it. `SECOND_STATION` is a relay target.
+fn create_full_robot(peer: NodeId) -> Harness {
+    let mut robot = configure_small_node(Harness::new(SECOND_ROBOT).config, peer);
+    request_relays(&mut robot, peer);
+    (0..20).for_each(|sequence| robot.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(peer)));
+    robot
+}
+
+fn request_relays(robot: &mut Harness, peer: NodeId) {
+    let stations = vec![SECOND_STATION.0.into()];
+    let request = RelayRequest { running_stations: stations.clone(), stations, ..RelayRequest::default() };
+    robot.pass_record(peer, &sign_record(RecordKind::RELAY_REQUEST, 0, STATION, START as u64, &request));
+}
+
+fn request_put(robot: &mut Harness) -> Vec<u32> {
+    robot.node.handle_event(robot.now, Event::PutRequested { request: 1, size_bytes: SIZE_BYTES });
+    robot.node.list_pending_deletions().iter().map(|alias| alias.sequence).collect()
+}
+
+#[test]
+fn put_evicts_no_more_needed_copies_than_it_must() {
+    for is_pinned in [false, true] {
+        let mut robot = create_full_robot(SATELLITE);
+        robot.pass_event(Event::Pinned { aliases: is_pinned.then(|| create_alias(0)).into_iter().collect() });
+        request_put(&mut robot);
+        robot.advance_clock(1000);
+        let counters = robot.node.get_status().counters;
+        assert_eq!((counters.evicted_count, counters.refused_put_count), (1, 0), "is_pinned {is_pinned}");
+    }
+}
+
+#[test]
+fn put_evicts_a_replicated_copy_before_any_needed_one() {
+    for replicated in [0, 10, 19] {
+        let mut robot = create_full_robot(SATELLITE);
+        save_items(&mut robot, SATELLITE, &[replicated]);
+        assert_eq!(request_put(&mut robot), [replicated]);
+    }
+}
+
+#[test]
+fn relayed_copy_displaces_only_a_much_younger_one() {
+    for (age_cycles, expected) in [(0, OfferStatus::NoSpace), (3, OfferStatus::Granted)] {
+        let mut robot = create_full_robot(SATELLITE);
+        (0..20).for_each(|sequence| _ = offer_item(&mut robot, SATELLITE, sequence, TransferClass::Replication));
+        let item =
+            Item { captured_at: create_item(0).captured_at - age_cycles * CYCLE_MS, ..Item::clone(&create_item(20)) };
+        let entry = OfferEntry::new(item.alias, SIZE_BYTES, &(0..SIZE_BYTES), TransferClass::Replication);
+        let reply = pass_offer(&mut robot, SATELLITE, entry.with_capture_time(item.captured_at));
+        assert_eq!(reply.statuses().next(), Some(expected), "age_cycles {age_cycles}");
+    }
+}
+
+#[test]
+fn robot_with_a_busy_uplink_takes_relays_ahead_of_prefetch() {
+    let mut robot = Harness::new(ROBOT);
+    robot.store_in_custody(0);
+    robot.advance_clock(3 * CYCLE_MS);
+    robot.open_link(SATELLITE);
+    robot.pass_message(SATELLITE, Message::RelayNeed(RelayNeed::default()));
+    robot.advance_clock(1000);
+    assert!(robot.sent.iter().any(|message| matches!(message, Message::RelayNeed(need) if need.precedes_prefetch)));
+}
+
+#[test]
+fn relays_between_robots_get_the_air_time_unless_both_have_some() {
+    let mut robot = Harness::new(SECOND_ROBOT);
+    let contact = Contact {
+        start_at: START,
+        end_at: START + 400_000,
+        node_a: ROBOT,
+        node_b: SECOND_ROBOT,
+        rate_ab_bps: 500_000,
+        rate_ba_bps: 500_000,
+        is_half_duplex: true,
+        delay_ms: 8.0,
+        loss: 0.0,
+    };
+    robot.pass_event(Event::PlanChanged { plan: Arc::new(ContactPlan::new(vec![contact])) });
+    (0..20).for_each(|sequence| robot.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(SATELLITE)));
+    robot.open_link(ROBOT);
+    request_relays(&mut robot, ROBOT);
+    robot.pass_message(ROBOT, Message::RelayNeed(RelayNeed { precedes_prefetch: true, ..RelayNeed::default() }));
+    robot.pass_message(ROBOT, Message::Relaying(AliasSet::new().to_encoded()));
+    let find_peer_share = |robot: &mut Harness| {
+        (0..2).for_each(|_| robot.advance_clock(1000));
+        robot.sent.iter().rev().find_map(|message| match message {
+            Message::AirTime(share) => Some((share * 100.0).round()),
+            _ => None,
+        })
+    };
+    assert_eq!(find_peer_share(&mut robot), Some(15.0));
+    assert_eq!(offer_item(&mut robot, ROBOT, 20, TransferClass::Replication), OfferStatus::Granted);
+    assert_eq!(find_peer_share(&mut robot), Some(50.0));
+}
