@@ -9,6 +9,7 @@ counted aliases.
 **Fix.** The index counts the further aliases of ids, by two triggers, and the status and the health record subtract them. `known`
 counts one summary for each id. Refusing the repeat at the robot was rejected: it would have to remember every id.
 
-**Test.** `a_put_that_is_repeated_after_its_eviction_counts_once` in `crates/cairn/tests/faults/answers.rs`, which was expected to fail.
+**Test.** `a_put_that_is_repeated_after_its_eviction_counts_once` in `crates/cairn/tests/faults/answers.rs`, which was expected to fail, and
+`an_id_with_several_aliases_counts_once_and_another_id_with_its_first_bits_counts_too` in `known_coverage.rs`.
 
 **Cost.** The upgrade reads the index of ids once, and each stored or deleted payload takes one more lookup. Neither was measured.

@@ -19,6 +19,8 @@
 //! 2. The first two bytes of the id, and Δ capture time in seconds.
 //! 3. Per tile: `cell count << 2`, plus 2 if another tile follows and 1 if Δ tile does. Then the gaps between up to 43
 //!    cells, or a mask of 43 bytes, or nothing for all 343.
+//!
+//! Bytes 2 to 7 of the ids are in a field of their own, which release 0.3.0 skips.
 
 mod header_rows;
 mod summary_rows;
@@ -95,6 +97,9 @@ pub struct Part {
     /// Replaces the other fields in a part of a group that the sender has left out.
     #[prost(bytes = "bytes", tag = "3")]
     hash: Bytes,
+    /// In a part of summaries: six bytes for each row, or none.
+    #[prost(bytes = "bytes", tag = "4")]
+    id_suffixes: Bytes,
 }
 
 impl CompactBlock {
@@ -133,12 +138,18 @@ impl Part {
     /// Returns the value of [`CompactBlock::summary_parts`].
     pub fn from_summaries<'a>(summaries: impl IntoIterator<Item = &'a Summary>) -> Vec<Self> {
         let mut encoders: BTreeMap<_, SummaryEncoder> = BTreeMap::new();
-        summaries.into_iter().for_each(|summary| _ = encoders.entry(summary.kind).or_default().append_summary(summary));
-        encoders.into_iter().map(|(kind, encoder)| Self::new(kind, encoder.into_rows())).collect()
+        for summary in summaries {
+            encoders.entry((summary.kind, summary.get_id_prefix().is_some())).or_default().append_summary(summary);
+        }
+        let build_part = |((kind, _), encoder): (_, SummaryEncoder)| {
+            let (rows, id_suffixes) = encoder.into_rows();
+            Self { id_suffixes: id_suffixes.into(), ..Self::new(kind, rows) }
+        };
+        encoders.into_iter().map(build_part).collect()
     }
 
     fn new(kind: KindId, rows: Vec<u8>) -> Self {
-        Self { kind: kind.0.into(), rows: rows.into(), hash: Bytes::new() }
+        Self { kind: kind.0.into(), rows: rows.into(), ..Self::default() }
     }
 
     fn find_kind_name<'a>(&self, fleet: &'a Fleet) -> Result<&'a str, FieldError> {
@@ -185,7 +196,7 @@ impl Part {
     /// Returns the rows of one of [`CompactBlock::summary_parts`].
     pub fn decode_summaries(&self, key: BlockKey, fleet: &Fleet) -> Result<SummaryDecoder<'_>, FieldError> {
         self.find_kind_name(fleet)?;
-        Ok(SummaryDecoder::new(&self.rows, key, KindId(self.kind as u8), fleet.model.resolution))
+        Ok(SummaryDecoder::new(&self.rows, &self.id_suffixes, key, KindId(self.kind as u8), fleet.model.resolution))
     }
 
     /// The hash covers the kind's name, so a node whose manifest numbers the kinds differently rejects the group.

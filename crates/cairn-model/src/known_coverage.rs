@@ -7,12 +7,14 @@
 mod missing;
 mod unknown;
 
+use std::ops::RangeInclusive;
+
 use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
 
 pub use self::missing::MissingPayload;
 pub use self::unknown::UploadGap;
 use crate::Timestamp;
-use crate::alias::Alias;
 use crate::clock::is_in_future;
 use crate::fleet::{Fleet, NodeId};
 use crate::grid::{CellMask, Coverage, Region, TILE_CELL_COUNT, Tile};
@@ -79,11 +81,19 @@ pub struct KindAmounts {
 /// The fields that an item and a summary share.
 struct Capture<'a> {
     source: NodeId,
+    id_prefix: Option<u64>,
     kind: KindId,
     captured_at: Timestamp,
     importance: f64,
     size_bytes: u32,
     cells: &'a Coverage,
+}
+
+/// What every summary has of an observation: its source, its rounded capture time, and 16 bits of its id.
+type ScanKey = (NodeId, Timestamp, u16);
+
+fn get_scan_key(source: NodeId, captured_at: Timestamp, id_prefix: u64) -> ScanKey {
+    (source, Summary::round_time(captured_at), (id_prefix >> 48) as u16)
 }
 
 /// Accumulates the observations of one query. The caller adds the items, one per id, and then the summaries.
@@ -98,8 +108,10 @@ pub struct KnownCoverage<'a> {
     tiles: FxHashMap<(KindId, Tile), TileValues>,
     /// By [`KindId`], without the cells of `tiles` and their values.
     amounts: Vec<KindAmounts>,
-    /// The added items that may have a summary too.
-    added: FxHashSet<Alias>,
+    /// The possible id prefixes of each added scan. One id can have an item and a summary, and several aliases.
+    scan_ids: FxHashMap<ScanKey, SmallVec<[RangeInclusive<u64>; 1]>>,
+    /// A scan with one of these id prefixes is counted, but has no value and covers nothing.
+    superseded_ids: FxHashSet<u64>,
     /// `None` unless [`Self::with_missing`] was called.
     missing: Option<Vec<MissingPayload>>,
 }
@@ -116,32 +128,68 @@ impl<'a> KnownCoverage<'a> {
             newest_age_ms: None,
             tiles: FxHashMap::default(),
             amounts,
-            added: FxHashSet::default(),
+            scan_ids: FxHashMap::default(),
+            superseded_ids: FxHashSet::default(),
             missing: None,
         }
+    }
+
+    /// Notes that the observations `id_prefixes` have corrections. If it has already added one of them as a scan, it removes
+    /// all that it has added, and returns true.
+    pub fn supersede_ids(&mut self, id_prefixes: impl IntoIterator<Item = u64>) -> bool {
+        let added_ids = FxHashSet::from_iter(id_prefixes);
+        let is_superseded = |ids: &RangeInclusive<u64>| added_ids.contains(ids.start());
+        let is_outdated = !added_ids.is_empty() && self.scan_ids.values().flatten().any(is_superseded);
+        if is_outdated {
+            let (superseded_ids, missing) =
+                (std::mem::take(&mut self.superseded_ids), self.missing.as_ref().map(|_| Vec::new()));
+            *self = Self {
+                superseded_ids,
+                missing,
+                ..Self::new(self.region, self.fleet, self.node, self.now, self.upload_gap)
+            };
+        }
+        self.superseded_ids.extend(added_ids);
+        is_outdated
     }
 
     /// Adds a payload if `is_on_board`, and else a header.
     pub fn add_item(&mut self, item: &Item, is_on_board: bool) {
         if let Some(kind) = item.kind.filter(|_| !self.fleet.retractions.contains(item)) {
-            self.added.extend((!self.fleet.model.is_distinct(item.kind)).then_some(item.alias));
-            let Item { captured_at, size_bytes, ref cells, .. } = *item;
+            let Item { id_prefix, captured_at, size_bytes, ref cells, .. } = *item;
             let (source, importance) = (item.alias.stream.source(), item.importance.into());
-            self.add_capture(&Capture { source, kind, captured_at, importance, size_bytes, cells }, is_on_board);
+            if !self.fleet.model.is_distinct(item.kind) {
+                self.scan_ids
+                    .entry(get_scan_key(source, captured_at, id_prefix))
+                    .or_default()
+                    .push(id_prefix..=id_prefix);
+            }
+            let capture =
+                Capture { source, id_prefix: Some(id_prefix), kind, captured_at, importance, size_bytes, cells };
+            self.add_capture(&capture, is_on_board);
         }
     }
 
-    /// Leaves out a summary that was captured before `since`, or whose kind has become distinct.
-    pub fn add_summary(&mut self, summary: &Summary, since: Option<Timestamp>) {
-        if Some(summary.captured_at) >= since
+    /// Returns false for a summary whose observation has been added, is retracted, was captured before `since`, or is of a
+    /// kind that has become distinct.
+    pub fn accepts_summary(&self, summary: &Summary, since: Option<Timestamp>) -> bool {
+        let ids = summary.get_id_prefixes();
+        let added = self.scan_ids.get(&get_scan_key(summary.alias.stream.source(), summary.captured_at, *ids.start()));
+        Some(summary.captured_at) >= since
             && !self.fleet.model.is_distinct(Some(summary.kind))
-            && !self.added.contains(&summary.alias)
+            && !added.into_iter().flatten().any(|other| other.start() <= ids.end() && ids.start() <= other.end())
             && !summary.is_retracted(&self.fleet.retractions)
-        {
+    }
+
+    /// Leaves out a summary that it does not [accept](Self::accepts_summary).
+    pub fn add_summary(&mut self, summary: &Summary, since: Option<Timestamp>) {
+        if self.accepts_summary(summary, since) {
             let Summary { kind, captured_at, ref cells, .. } = *summary;
             let (importance, size_bytes) = (summary.get_importance(), summary.get_size_bytes());
-            let source = summary.alias.stream.source();
-            self.add_capture(&Capture { source, kind, captured_at, importance, size_bytes, cells }, false);
+            let (source, ids, id_prefix) =
+                (summary.alias.stream.source(), summary.get_id_prefixes(), summary.get_id_prefix());
+            self.scan_ids.entry(get_scan_key(source, captured_at, *ids.start())).or_default().push(ids);
+            self.add_capture(&Capture { source, id_prefix, kind, captured_at, importance, size_bytes, cells }, false);
         }
     }
 
@@ -151,6 +199,9 @@ impl<'a> KnownCoverage<'a> {
         for amount in std::iter::once(known).chain(is_on_board.then_some(on_board)) {
             amount.observation_count += 1;
             amount.size_bytes += u64::from(capture.size_bytes);
+        }
+        if !kind.is_distinct && capture.id_prefix.is_some_and(|prefix| self.superseded_ids.contains(&prefix)) {
+            return;
         }
         let age_s = if is_in_future(capture.captured_at, self.now) {
             FUTURE_AGE_HALF_LIVES * kind.half_life_s
@@ -241,9 +292,9 @@ pub fn estimate_recall(amounts: &[KindAmounts], has_claims: bool) -> Option<f64>
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::alias::StreamId;
+    use crate::alias::{Alias, StreamId};
     use crate::grid::{Position, Resolution, compute_coverage};
-    use crate::header_codec::tests::create_fleet;
+    use crate::header_codec::tests::{create_fleet, remove_id_suffix};
     use crate::plan::{Contact, ContactPlan};
 
     fn create_item(source: u16, radius_m: f64, importance: f32) -> Item {
@@ -288,7 +339,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the retraction of another id hides the summary")]
     fn a_retraction_hides_no_summary_that_shares_only_16_bits_of_its_id() {
         let item = create_item(2, 0.0, 0.5);
         let count_known = |retracted_prefix| {
@@ -301,6 +351,26 @@ mod tests {
         };
         assert_eq!([item.id_prefix, item.id_prefix ^ 1 << 48].map(count_known), [0, 1]);
         assert_eq!(count_known(item.id_prefix ^ 1 << 47), 1, "the retraction of another id hides the summary");
+    }
+
+    #[test]
+    fn an_id_with_several_aliases_counts_once_and_another_id_with_its_first_bits_counts_too() {
+        let mut fleet = create_fleet();
+        fleet.model.kinds[0].is_distinct = false;
+        let item = create_item(2, 0.0, 0.5);
+        let region = item.cells.iter().collect::<Region>();
+        let create_summary = |sequence, id_prefix| {
+            Summary::from_item(&Item { alias: Alias { sequence, ..item.alias }, id_prefix, ..item.clone() }).unwrap()
+        };
+        let repeats = [create_summary(1, item.id_prefix), remove_id_suffix(&create_summary(2, item.id_prefix))];
+        for is_held in [false, true] {
+            let mut known = KnownCoverage::new(&region, &fleet, NodeId(0), 0, UploadGap::default());
+            is_held.then(|| known.add_item(&item, true));
+            repeats.iter().for_each(|summary| known.add_summary(summary, None));
+            assert_eq!(known.compute_amounts()[0].known.observation_count, 1);
+            known.add_summary(&create_summary(3, item.id_prefix + 1), None);
+            assert_eq!(known.compute_amounts()[0].known.observation_count, 2);
+        }
     }
 
     #[test]

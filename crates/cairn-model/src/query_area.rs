@@ -16,6 +16,8 @@ use crate::shape::{Rasterizer, Shape, get_max_tile_radius_m};
 /// The vectors of a query start with room for this many items. Unused room is never touched, whereas each size that a
 /// vector grows through takes memory that the allocator keeps.
 pub const RESERVED_ITEM_COUNT: usize = 1 << 15;
+/// Ground is narrow if the cells around it are over this many times its own. A strip is, at a width of under one cell.
+const MAX_SEARCH_CELL_RATIO: usize = 4;
 
 #[derive(Clone, Debug)]
 pub struct QueryArea {
@@ -57,15 +59,24 @@ impl QueryArea {
         .with_small_polygons(&area.geometry)
     }
 
-    /// Adds to `region` the cells that the boundary of each polygon without a cell centre crosses.
+    /// Adds to `region` the cells that the boundary of each polygon without a cell centre crosses, and those of all
+    /// polygons if they are so narrow that few of those cells have their centres in them.
     fn with_small_polygons(mut self, geometry: &MultiPolygon) -> Self {
+        let min_cell_count = MAX_SEARCH_CELL_RATIO * self.inner_region.count_cells();
+        if self.search_region.count_cells() > min_cell_count {
+            let rings = geometry.iter().map(|polygon| polygon.exterior());
+            let crossed: Region = rings.flat_map(|ring| iter_crossed_cells(ring, self.resolution)).collect();
+            if crossed.count_cells() > min_cell_count {
+                Arc::make_mut(&mut self.region).insert_all(&crossed);
+                return self;
+            }
+        }
         for polygon in geometry {
             let iter_cells = || iter_crossed_cells(polygon.exterior(), self.resolution);
-            let is_small = self.inner_region.tiles.is_empty()
-                || (geometry.0.len() > 1 && !iter_cells().any(|cell| self.inner_region.contains(cell)) && {
-                    let shape = Shape::from_polygons(std::slice::from_ref(polygon));
-                    Rasterizer::new(self.resolution).compute_region(&shape).tiles.is_empty()
-                });
+            let is_small = geometry.0.len() > 1 && !iter_cells().any(|cell| self.inner_region.contains(cell)) && {
+                let shape = Shape::from_polygons(std::slice::from_ref(polygon));
+                Rasterizer::new(self.resolution).compute_region(&shape).tiles.is_empty()
+            };
             if is_small {
                 Arc::make_mut(&mut self.region).insert_all(&iter_cells().collect());
             }
@@ -77,8 +88,6 @@ impl QueryArea {
     /// gets a margin, because an observation can intersect it without covering one of its cells. So does a named area that
     /// is too narrow for its cells to stand for it.
     pub fn get_intent_region(&self, is_named: bool) -> &Arc<Region> {
-        /// A strip has this ratio at a width of under one cell.
-        const MAX_SEARCH_CELL_RATIO: usize = 4;
         let is_wide = self.search_region.count_cells() <= MAX_SEARCH_CELL_RATIO * self.region.count_cells();
         if is_named && is_wide && self.region == self.inner_region { &self.region } else { &self.search_region }
     }
@@ -104,9 +113,14 @@ impl QueryArea {
     }
 
     /// The cells over which value and coverage are measured. Those of a route include the cells that its line crosses,
-    /// because a narrow buffer contains the centres of few of them. The same holds for a polygon without any.
+    /// because a narrow buffer contains the centres of few of them. The same holds for a small or narrow polygon.
     pub fn region(&self) -> &Arc<Region> {
         &self.region
+    }
+
+    /// The part of `region` whose centres lie in the ground. An observation that covers one of these cells matches.
+    pub fn inner_region(&self) -> &Region {
+        &self.inner_region
     }
 
     /// Every matching observation has one of its [`Footprint::compute_touched_cells`] in this superset of `region`.

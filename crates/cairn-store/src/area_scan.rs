@@ -352,8 +352,15 @@ impl Store {
 
     /// Returns the corrections of `ids` by unretracted payloads and headers that are held here, sorted.
     pub fn find_corrections(&self, ids: impl IntoIterator<Item = ObservationId>) -> Result<Vec<StoredCorrection>> {
+        self.find_corrections_by_prefix(ids.into_iter().map(ObservationId::to_prefix))
+    }
+
+    /// As [`Self::find_corrections`].
+    pub fn find_corrections_by_prefix(
+        &self,
+        id_prefixes: impl IntoIterator<Item = u64>,
+    ) -> Result<Vec<StoredCorrection>> {
         let fleet = self.volume().get_fleet();
-        let id_prefixes = ids.into_iter().map(ObservationId::to_prefix);
         self.read_index(|connection| {
             find_corrections(&*connection.unchecked_transaction()?, id_prefixes, &fleet.retractions)
         })

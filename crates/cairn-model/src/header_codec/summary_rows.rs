@@ -1,4 +1,6 @@
-//! Summaries as rows of about 12 bytes.
+//! Summaries as rows of about 12 bytes, each with 6 more bytes of its id beside it.
+
+use std::ops::RangeInclusive;
 
 use bytes::{Buf, BufMut};
 use h3o::CellIndex;
@@ -27,6 +29,7 @@ const HAS_NEXT_TILE: u64 = 2;
 const MASK_BYTES: usize = TILE_CELL_COUNT.div_ceil(8);
 /// Over twice the tiles of the largest footprint.
 const MAX_TILE_COUNT: usize = 384;
+const ID_SUFFIX_BYTES: usize = 6;
 
 /// What the fleet learns ahead of the payload of an observation whose kind is not distinct: enough to compute its value.
 /// A summary is not signed, and no answer lists it.
@@ -39,6 +42,8 @@ pub struct Summary {
     pub cells: Coverage,
     /// The first two bytes of the id.
     id_prefix: u16,
+    /// The next six. Release 0.3.0 neither writes nor relays them.
+    id_suffix: Option<[u8; ID_SUFFIX_BYTES]>,
     importance_code: u8,
     size_code: u8,
 }
@@ -49,12 +54,32 @@ impl Summary {
         Some(Self {
             alias: item.alias,
             kind: item.kind?,
-            captured_at: item.captured_at + (-item.captured_at).rem_euclid(SUMMARY_TIME_STEP_MS),
+            captured_at: Self::round_time(item.captured_at),
             cells: item.cells.clone(),
             id_prefix: (item.id_prefix >> 48) as u16,
+            id_suffix: item.id_prefix.to_be_bytes().last_chunk().copied(),
             importance_code: (f64::from(item.importance).log2() * IMPORTANCE_STEPS).round() as u8,
             size_code: (f64::from(item.size_bytes).log2() * SIZE_STEPS).round() as u8,
         })
+    }
+
+    /// Returns the value of [`Self::captured_at`] for a capture time.
+    pub fn round_time(captured_at: Timestamp) -> Timestamp {
+        captured_at + (-captured_at).rem_euclid(SUMMARY_TIME_STEP_MS)
+    }
+
+    /// Returns the values that [`Item::id_prefix`] can have.
+    pub fn get_id_prefixes(&self) -> RangeInclusive<u64> {
+        let build_prefix = |unknown_byte| {
+            let suffix = self.id_suffix.unwrap_or([unknown_byte; ID_SUFFIX_BYTES]);
+            suffix.into_iter().fold(self.id_prefix.into(), |prefix: u64, byte| prefix << 8 | u64::from(byte))
+        };
+        build_prefix(0)..=build_prefix(u8::MAX)
+    }
+
+    /// Returns [`Item::id_prefix`], unless the summary has passed through a node of release 0.3.0.
+    pub fn get_id_prefix(&self) -> Option<u64> {
+        self.id_suffix.map(|_| *self.get_id_prefixes().start())
     }
 
     /// The result is within 1.5% of the header's, and at least 0.0006.
@@ -67,10 +92,9 @@ impl Summary {
         (f64::from(self.size_code) / SIZE_STEPS).exp2().round() as u32
     }
 
-    /// Each retracted id also matches one in 65,536 other summaries, and a retracted period those within a second of it.
+    /// A retracted period also matches the summaries within a second of it.
     pub fn is_retracted(&self, retractions: &Retractions) -> bool {
-        let first_prefix = u64::from(self.id_prefix) << 48;
-        retractions.id_prefixes.range(first_prefix..=first_prefix | u64::MAX >> 16).next().is_some()
+        retractions.id_prefixes.range(self.get_id_prefixes()).next().is_some()
             // A summary names no source, and counting a retracted one only lowers the estimate of recall.
             || retractions.iter_periods(self.alias.stream).any(|period| {
                 !retractions.lacks_source(self.alias.stream)
@@ -91,12 +115,14 @@ pub struct SummaryEncoder {
     /// Without its unused bits.
     previous_tile: i64,
     rows: Vec<u8>,
+    id_suffixes: Vec<u8>,
 }
 
 impl SummaryEncoder {
-    /// Appends the row of `summary`, and returns its length.
+    /// Appends the row of `summary`, and returns its length with that of its id's suffix.
     pub fn append_summary(&mut self, summary: &Summary) -> usize {
-        let start = self.rows.len();
+        let start = self.rows.len() + self.id_suffixes.len();
+        self.id_suffixes.extend(summary.id_suffix.iter().flatten());
         let offset = (summary.alias.sequence % WORD_BITS) as u8;
         self.rows.put_slice(&[offset, summary.importance_code, summary.size_code]);
         self.rows.put_u16(summary.id_prefix);
@@ -105,7 +131,7 @@ impl SummaryEncoder {
         while let Some((tile, mask)) = tiles.next() {
             self.append_tile(tile, mask, tiles.peek().is_some());
         }
-        self.rows.len() - start
+        self.rows.len() + self.id_suffixes.len() - start
     }
 
     fn append_tile(&mut self, tile: Tile, mask: CellMask, has_next_tile: bool) {
@@ -125,14 +151,16 @@ impl SummaryEncoder {
         }
     }
 
-    pub(super) fn into_rows(self) -> Vec<u8> {
-        self.rows
+    /// Returns the rows, and the suffixes of their ids.
+    pub(super) fn into_rows(self) -> (Vec<u8>, Vec<u8>) {
+        (self.rows, self.id_suffixes)
     }
 }
 
 /// Iterates over the rows of a part. It ends after an error.
 pub struct SummaryDecoder<'a> {
     rows: &'a [u8],
+    id_suffixes: &'a [u8],
     key: BlockKey,
     kind: KindId,
     resolution: Resolution,
@@ -144,14 +172,31 @@ pub struct SummaryDecoder<'a> {
 }
 
 impl<'a> SummaryDecoder<'a> {
-    pub(super) fn new(rows: &'a [u8], key: BlockKey, kind: KindId, resolution: Resolution) -> Self {
-        Self { rows, key, kind, resolution, bits: 0, previous_step: 0, previous_tile_code: 0, previous_tile: None }
+    pub(super) fn new(
+        rows: &'a [u8],
+        id_suffixes: &'a [u8],
+        key: BlockKey,
+        kind: KindId,
+        resolution: Resolution,
+    ) -> Self {
+        Self {
+            rows,
+            id_suffixes,
+            key,
+            kind,
+            resolution,
+            bits: 0,
+            previous_step: 0,
+            previous_tile_code: 0,
+            previous_tile: None,
+        }
     }
 
     fn read_summary(&mut self) -> Result<Summary, FieldError> {
         let alias = self.key.to_alias(insert_offset(&mut self.bits, self.rows.try_get_u8()?)?);
         let (importance_code, size_code) = (self.rows.try_get_u8()?, self.rows.try_get_u8()?);
         let id_prefix = self.rows.try_get_u16()?;
+        let id_suffix = self.id_suffixes.split_off(..ID_SUFFIX_BYTES).and_then(|bytes| bytes.try_into().ok());
         let captured_at = read_delta(&mut self.rows, &mut self.previous_step)?.saturating_mul(SUMMARY_TIME_STEP_MS);
         let mut tiles = SmallVec::<[(Tile, CellMask); 3]>::new();
         loop {
@@ -171,6 +216,7 @@ impl<'a> SummaryDecoder<'a> {
                     captured_at,
                     cells,
                     id_prefix,
+                    id_suffix,
                     importance_code,
                     size_code,
                 });

@@ -114,6 +114,27 @@ fn rows_without_signatures_are_rejected_outside_a_group() {
     assert!(sign_group(4).0.parts[0].verify_headers(KEY, &create_fleet(), &HashSigner).is_err());
 }
 
+/// Returns `summary` as a node of release 0.3.0 relays it.
+pub fn remove_id_suffix(summary: &Summary) -> Summary {
+    let part = Part { id_suffixes: Bytes::new(), ..Part::from_summaries([summary]).remove(0) };
+    let key = BlockKey::from_alias(summary.alias);
+    part.decode_summaries(key, &create_fleet()).unwrap().next().unwrap().unwrap()
+}
+
+#[test]
+fn summaries_with_and_without_the_suffix_of_their_ids_share_a_block() {
+    let fleet = create_fleet();
+    let mut summaries =
+        [0, 1, 2].map(|offset| Summary::from_item(&sign_envelope(offset, create_metadata(0)).to_item(&fleet)).unwrap());
+    summaries[1] = remove_id_suffix(&summaries[1]);
+    let parts = Part::from_summaries(&summaries);
+    let mut decoded =
+        Vec::from_iter(parts.iter().flat_map(|part| part.decode_summaries(KEY, &fleet).unwrap().flatten()));
+    decoded.sort_by_key(|summary| summary.alias);
+    assert_eq!(decoded, summaries);
+    assert_eq!(summaries.map(|summary| summary.get_id_prefix().is_some()), [true, false, true]);
+}
+
 fn generate_metadata() -> impl Strategy<Value = Metadata> {
     let numbers = (0..4_000_000_000_000_i64, -89.0..89.0, -180.0..180.0, 0.0..21.5_f64, 1..=1_000_000_000_u32);
     let texts = (prop_oneof![Just(DEFAULT_MEDIA_TYPE), Just("image/png")], r#"(\{"depth":[1-9]{1,3}\})?"#, 0..2_usize);

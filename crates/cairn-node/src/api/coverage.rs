@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 
 use cairn_client::{KindCoverage, KnownAmount};
 use cairn_model::Timestamp;
+use cairn_model::alias::AliasSet;
 use cairn_model::completeness::{AreaMarks, Completeness, UNLIMITED_SINCE};
 use cairn_model::fleet::{NodeId, Role};
-use cairn_model::known_coverage::{KindAmounts, estimate_recall};
-use cairn_model::query_area::QueryArea;
+use cairn_model::header_codec::Summary;
+use cairn_model::known_coverage::{KindAmounts, KnownCoverage, estimate_recall};
+use cairn_model::query_area::{Matcher, QueryArea};
+use cairn_store::{AreaScan, Holding, ScanFilter, Store, StoreError, StoredCorrection};
 
 use super::convert::{compute_age_s, convert_time, get_node_name};
 use super::matches::Matches;
@@ -16,6 +19,67 @@ use crate::Snapshot;
 pub struct AnswerCoverage {
     pub by_kind: BTreeMap<String, KindCoverage>,
     pub estimated_recall: Option<f64>,
+}
+
+/// Adds to `known` the payloads and headers that match `area`.
+pub fn add_known_items(
+    known: &mut KnownCoverage,
+    store: &Store,
+    area: &QueryArea,
+    filter: ScanFilter,
+) -> Result<AreaScan, StoreError> {
+    store.scan_area(area, filter, |scanned| {
+        known.add_item(&scanned.item, scanned.holding == Holding::Payload);
+        true
+    })
+}
+
+/// Adds the summaries to `known`, which has the items of a scan with `filter`. `corrections` are those of the items.
+pub fn complete_known(
+    known: &mut KnownCoverage,
+    store: &Store,
+    area: &QueryArea,
+    filter: ScanFilter,
+    corrections: Vec<StoredCorrection>,
+    now: Timestamp,
+) -> Result<(), StoreError> {
+    let list_predecessors = |corrections: Vec<StoredCorrection>| {
+        corrections
+            .into_iter()
+            .filter(|correction| correction.is_effective(now))
+            .map(|correction| correction.predecessor_prefix)
+    };
+    if known.supersede_ids(list_predecessors(corrections)) {
+        add_known_items(known, store, area, filter)?;
+    }
+    let mut summaries = Vec::new();
+    store.visit_summaries(area.region(), |summary| {
+        if filter.kinds.is_none_or(|kinds| kinds.contains(&summary.kind))
+            && known.accepts_summary(&summary, filter.captured_since)
+        {
+            summaries.push(summary);
+        }
+    })?;
+    let outside = collect_outside_payloads(store, area, &summaries)?;
+    summaries.retain(|summary| !outside.contains(summary.alias));
+    let corrections = store.find_corrections_by_prefix(summaries.iter().filter_map(Summary::get_id_prefix))?;
+    // These ids differ from all that `known` has, so it keeps its items.
+    known.supersede_ids(list_predecessors(corrections));
+    summaries.iter().for_each(|summary| known.add_summary(summary, filter.captured_since));
+    Ok(())
+}
+
+/// Returns those of `summaries` whose payloads are held, and show that they lie beside the ground in a cell that it crosses.
+fn collect_outside_payloads(store: &Store, area: &QueryArea, summaries: &[Summary]) -> Result<AliasSet, StoreError> {
+    let uncertain = summaries.iter().filter(|summary| !summary.cells.overlaps(area.inner_region()));
+    let mut envelopes = store.read_envelopes(uncertain.map(|summary| summary.alias))?;
+    let mut matcher = Matcher::new(area);
+    envelopes.retain(|envelope| {
+        envelope
+            .as_ref()
+            .is_some_and(|envelope| matcher.match_footprint(envelope.header().metadata.get_footprint(), None).is_none())
+    });
+    Ok(envelopes.iter().flatten().map(|envelope| envelope.alias()).collect())
 }
 
 /// `snapshot` is from before the scan of `matches`, and `amounts` is indexed by kind.

@@ -8,11 +8,12 @@ use cairn_model::completeness::AreaMarks;
 use cairn_model::fleet::Role;
 use cairn_model::known_coverage::{KnownCoverage, UploadGap, estimate_recall};
 use cairn_model::ranking::Query;
-use cairn_store::{Holding, ScanFilter};
+use cairn_store::ScanFilter;
 
 use super::Api;
 use super::connections::Connection;
 use super::convert::{convert_time, get_node_name};
+use super::coverage::{add_known_items, complete_known};
 use super::extract::Segment;
 use super::intents::{find_intent, parse_document};
 use super::problem::ApiResult;
@@ -84,15 +85,8 @@ fn estimate_gains(node: &NodeHandle, intent: &cairn_client::Intent, outlook: &Ou
     };
     let upload_gap = UploadGap::from_plan(&snapshot.plan, fleet, node.id(), node.now());
     let mut known = KnownCoverage::new(area.region(), fleet, node.id(), node.now(), upload_gap).with_missing();
-    let scan = node.store().scan_area(&area, filter, |scanned| {
-        known.add_item(&scanned.item, scanned.holding == Holding::Payload);
-        true
-    })?;
-    node.store().visit_summaries(area.region(), |summary| {
-        if query.includes_kind(Some(summary.kind)) {
-            known.add_summary(&summary, None);
-        }
-    })?;
+    let scan = add_known_items(&mut known, node.store(), &area, filter)?;
+    complete_known(&mut known, node.store(), &area, filter, scan.corrections, node.now())?;
     let tiles: Vec<_> = area.search_region().tiles.keys().copied().collect();
     let has_claims = AreaMarks::new(&scan.completeness, &tiles, fleet).covers_query(&query);
     Ok(estimate_recall(&known.compute_amounts(), has_claims)

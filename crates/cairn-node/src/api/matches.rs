@@ -13,6 +13,7 @@ use cairn_model::query_area::QueryArea;
 use cairn_model::ranking::{Candidates, Correction, Members, Query, Ranking};
 use cairn_store::{AreaScan, HeaderKey, Holding, ItemSink, ScanFilter, ScannedItem, Store, StoredCorrection};
 
+use super::coverage::complete_known;
 use super::problem::{ApiError, ApiResult};
 use super::query_threads::{drop_on_helper, run_in_parallel, run_pipeline};
 use crate::NodeHandle;
@@ -76,9 +77,10 @@ pub fn find_matches(
         let (maxima, repeats) = findings.expect("a scan that succeeds reports the end of its payloads");
         scan.corrections.retain(|correction| correction.is_effective(now));
         let corrections = convert_corrections(&scan.corrections);
+        let stored_corrections = scan.corrections.clone();
         let compute_amounts = move || {
-            let added = node.store().visit_summaries(area.region(), |summary| known.add_summary(&summary, query.since));
-            added.map(|()| known.compute_amounts())
+            complete_known(&mut known, node.store(), area, filter, stored_corrections, now)
+                .map(|()| known.compute_amounts())
         };
         let compute_ranking =
             || rank_members(node.store(), Members::from_findings(candidates, &corrections, maxima, repeats), &mut scan);

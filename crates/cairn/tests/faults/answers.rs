@@ -1,4 +1,4 @@
-//! What a robot's answer has of other robots' observations.
+//! What a robot's answer has of other robots' observations. A test with `should_panic` shows an open bug.
 
 use cairn_client::{Answer, PutParameters, QueryRequest};
 use cairn_model::fleet::Role;
@@ -69,6 +69,83 @@ async fn a_distant_correction_marks_a_scan_that_only_stations_and_one_robot_hold
     fleet.connect_peers(satellite, stations().chain([rover]));
     let is_marked = async || query_answer(rover).await.features[0].properties.superseded_by.len() == 1;
     wait_until("the scan has its mark", is_marked).await;
+}
+
+#[tokio::test]
+async fn a_superseded_scan_adds_nothing_to_the_known_value() {
+    let fleet = start_scan_fleet().await;
+    let [scout, rover] = fleet.get_nodes();
+    // The rover gets the summaries of the ground around it, and no payload.
+    rover.get_client().put_download_budget(Some(0)).await.unwrap();
+    rover.declare_intent().await;
+    let ids = scout.put_captures(0..2).await;
+    let read_known = async |node| {
+        let known = query_answer(node).await.coverage[KIND].known.clone();
+        (known.observation_count, known.covered_cell_count)
+    };
+    wait_until("the robot knows of both scans", async || read_known(rover).await == (2, 2)).await;
+    put_distant_correction(scout, &ids[..1]).await;
+    assert_eq!(read_known(scout).await, (2, 1));
+    wait_until("the robot knows of one valid scan", async || read_known(rover).await == (2, 1)).await;
+    assert!(query_answer(rover).await.features.is_empty());
+}
+
+/// Returns a query of a strip of 8 m by 2.2 km around longitude -150.1.
+fn build_strip_query() -> QueryRequest {
+    let [west, east, south, north] = [-150.1001, -150.0999, 68.04, 68.06];
+    let ring = [[west, south], [east, south], [east, north], [west, north], [west, south]];
+    serde_json::from_value(serde_json::json!({"geometry": {"type": "Polygon", "coordinates": [ring]}})).unwrap()
+}
+
+/// Puts 20 small scans along the strip, `offset_degrees` east of its middle.
+async fn put_strip_scans(robot: Node<'_>, offset_degrees: f64) {
+    for index in 0..20 {
+        let (capture, lat) = (Capture::new(index, 100, 0.5), 68.0405 + 0.001 * f64::from(index));
+        let parameters = PutParameters { lat, lon: -150.1 + offset_degrees, ..capture.parameters };
+        robot.put_capture(Capture { parameters, ..capture }).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn known_has_the_scans_in_a_narrow_polygon_and_not_the_held_ones_beside_it() {
+    let fleet = start_scan_fleet().await;
+    let [scout, rover] = fleet.get_nodes();
+    rover.get_client().put_download_budget(Some(0)).await.unwrap();
+    rover.declare_intent().await;
+    let count_known = async |node: Node<'_>, query: QueryRequest| {
+        node.get_client().query_area(&query).await.unwrap().coverage[KIND].known.observation_count
+    };
+    put_strip_scans(scout, 0.0).await;
+    wait_until("the robot has every summary", async || count_known(rover, QueryRequest::for_area(AREA)).await == 20)
+        .await;
+    assert_eq!(count_known(rover, build_strip_query()).await, 20);
+    put_strip_scans(scout, 0.0005).await;
+    wait_until("the robot has every summary", async || count_known(rover, QueryRequest::for_area(AREA)).await == 40)
+        .await;
+    // The few that cover a cell whose centre lies in the strip match too.
+    let query = QueryRequest { select: Some(cairn_client::Select::All), ..build_strip_query() };
+    let match_count = scout.get_client().query_area(&query).await.unwrap().features.len();
+    assert!(match_count < 25, "{match_count} scans match");
+    assert_eq!(count_known(scout, query).await, match_count);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the robot does not know of the scans at the edge")]
+async fn known_has_the_scans_that_cover_no_cell_of_a_wide_area() {
+    let fleet = start_scan_fleet().await;
+    let [scout, rover] = fleet.get_nodes();
+    rover.get_client().put_download_budget(Some(0)).await.unwrap();
+    rover.declare_intent().await;
+    // Each is 1 m inside the western boundary, so about half of their cells have their centres outside.
+    for capture in (0..12).map(|seed| Capture::new(seed, 1000, 0.5)) {
+        let parameters = PutParameters { lon: -150.199_976, ..capture.parameters };
+        scout.put_capture(Capture { parameters, ..capture }).await.unwrap();
+    }
+    fleet.wait_until_drained().await;
+    let saved_at = fleet.get_time();
+    let read_known = async || query_answer(rover).await.coverage[KIND].known.clone();
+    wait_until("the robot has a claim", async || read_known().await.as_of > Some(saved_at)).await;
+    assert_eq!(read_known().await.observation_count, 12, "the robot does not know of the scans at the edge");
 }
 
 #[tokio::test]
