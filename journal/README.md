@@ -136,6 +136,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [The dashboard rounded large integers in properties](dashboard-rounds-properties.md)
 - [Ground outside a searched view looked clear](dashboard-unsearched-ground-looks-clear.md)
 - [A station awaited a payload, and did not name its holder](dead-holder-is-not-named.md)
+- [A polygon without area was empty in GeoParquet](degenerate-footprint-in-geoparquet.md)
 - [A dialer closed a slow link whose confirmation was on its way](dialer-drops-slow-handshake.md)
 - [A distant correction left no mark](distant-correction-leaves-no-mark.md)
 - [Intact packed copies that were never used again](dropped-packs.md)
@@ -167,12 +168,14 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Import succeeded without an unmounted disk, and without known losses](import-ignores-absent-disk-and-known-losses.md)
 - [A read error during a statement discarded the control records](index-read-error-counts-as-damage.md)
 - [`half_life_s = inf` stopped `plan publish`](infinite-half-life.md)
+- [The Rust client sent requests for an intent named `.` to another resource](intent-named-dot.md)
 - [An interrupted enrolment reserved names without bundles](interrupted-enrolment.md)
 - [A pull whose output failed lost the directory's plan](interrupted-pull-loses-plan.md)
 - [Parameters that were not UTF-8 were altered](invalid-utf8-parameter-is-altered.md)
 - [The manual misstated ION's stop time of -1](ion-open-end.md)
 - [No undo returned to the key before last](key-undo-loses-key.md)
 - [A kill on a full disk gave away the reserved space](kill-on-full-disk-loses-reserve.md)
+- [`known` valued withdrawn scans, and missed those in a narrow polygon (open at the edge of a wide one)](known-contradicts-scans.md)
 - [Large numbers in `properties` came back rounded](large-property-is-rounded.md)
 - [The last copy was evicted or not sent](last-copies.md)
 - [A robot that heard late of two losses refused every capture](late-news-refuses-captures.md)
@@ -205,6 +208,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [An interrupted upload was not sent on the pass that was still open](overlapping-pass-drops-upload.md)
 - [A pack that returned with one bad byte was never read again](pack-returns-altered.md)
 - [A tiered station exceeded its quota by a third](packed-rows-exceed-quota.md)
+- [A paused satellite kept a claim from a shared clock lead](paused-satellite-keeps-postdated-claim.md)
 - [A docked robot's link deleted this week's plan](permanent-robot-link-deletes-plan.md)
 - [A download displaced a listed payload before two minutes](pin-ends-before-two-minutes.md)
 - [Next week's plan deleted this week's](plan-start-deletes-passes.md)
@@ -222,6 +226,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Two kinds with one index](renumbered-kinds.md)
 - [A link that reopened at once sent the verified prefix again](reopened-link-repeats-prefix.md)
 - [A robot with a small cache downloaded the same payloads without end](repeated-intent-downloads-for-ever.md)
+- [A put that was repeated after its eviction counted twice](repeated-put-counts-twice.md)
 - [A node whose executable was replaced could not restart itself](replaced-executable-prevents-restart.md)
 - [One key in `properties` made answers unreadable for the Rust client](reserved-key-breaks-answers.md)
 - [A restart made a station forget what it had lost](restart-forgets-missing-observation.md)
@@ -236,7 +241,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A comparison waited for a retired receipt](retired-receipt-stays-awaited.md)
 - [Retracted corrections displaced the mark of a valid one](retracted-corrections-displace-mark.md)
 - [A retracted period hid the captures of another robot with the same index](retraction-hides-displaced-robot.md)
-- [A retraction hides other summaries from `known`](retraction-hides-other-summaries.md)
+- [A retraction hid other summaries from `known`](retraction-hides-other-summaries.md)
 - [A revised plan cleared or hid alerts](revision-clears-alerts.md)
 - [A revised plan overbooked a station's only antenna](revision-overbooks-antenna.md)
 - [The guard on revoking a robot's only peer counted unusable contacts](revocation-guard-unusable-contacts.md)
@@ -248,6 +253,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A stop of the ROS bridge cut off a burst](ros-stop-in-a-burst.md)
 - [The watchdog gave up before the subscriber had its mask](ros-watchdog-gives-up.md)
 - [The ROS bridge signed hazards for the wrong ground](ros-wrong-position.md)
+- [`route_offset_m` was kilometres early near a pole](route-offset-near-pole.md)
 - [`route_offset_m` drifted on a long edge](route-offset-on-long-edge.md)
 - [A repeated query stopped a satellite's relaying](satellite-query-stops-relaying.md)
 - [`cairn_saved_observations` counted what only one station held](saved-metric-counts-retired.md)
