@@ -222,6 +222,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [An index rebuild forgot a missing segment file](rebuild-forgets-missing-segment.md)
 - [Receipts for payloads that a station cannot read](receipts-in-an-outage.md)
 - [Copying the bundle again changed a store's nonce and broke its lock](recopied-bundle-changes-store-identity.md)
+- [A node refused the only peers that had the manifest which admits them](refused-peer-has-later-manifest.md)
 - [A removed token passed while the disk was slow](removed-token-on-slow-disk.md)
 - [Two kinds with one index](renumbered-kinds.md)
 - [A link that reopened at once sent the verified prefix again](reopened-link-repeats-prefix.md)

@@ -9,9 +9,7 @@ Found by the operator tester, a model, on real processes of 0.3.0.
 **Fix.** After the transaction that stores them, a node copies the pages of members, settings, retractions and revocations to `received.records` in its bundle, and every command that loads the bundle reads that file.
 It is not `manifest.records` itself, which copying the bundle again would replace. The copy follows the transaction, so that a readmission is never on disk without the incarnations record that came with it.
 
-**Not fixed.** The file does not help if the bundle is read-only or restored too, or if the peers were enrolled while the node was down. The operator must then copy `manifest.records` to it.
-A robot without its peers' addresses has no other way. A station could take pages from an unlisted peer that dials it, but that would open links to certificates that no manifest lists.
-`station_with_a_new_disk_and_the_bundle_of_its_enrolment_learns_of_later_peers` is marked as expected to fail.
+The file does not help if the bundle is read-only or restored too, or if the peers were enrolled while the node was down. The node then [asks a refused peer](refused-peer-has-later-manifest.md).
 
 **Test.** `station_with_a_new_disk_recovers_from_peers_that_were_enrolled_after_it` in `cairn/tests/operator/restarts.rs`.
 

@@ -12,6 +12,7 @@ use cairn_model::Timestamp;
 use cairn_model::alias::{AliasSet, StreamId};
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::geometry::estimate_cell_count;
+use cairn_model::message::Message;
 use cairn_model::storage::Transaction;
 use cairn_store::StoreError;
 use tokio::sync::{Semaphore, oneshot};
@@ -63,7 +64,7 @@ pub(crate) struct Driver {
     runtime: tokio::runtime::Handle,
     header_job_limit: Arc<Semaphore>,
     links: HashMap<NodeId, Arc<Link>>,
-    /// The peers of `links` that have not sent a message yet.
+    /// The peers of `links` that have not sent a message yet, apart from the request that can precede a refusal.
     unaccepted_peers: HashSet<NodeId>,
     /// By [`Deferral`].
     deferred_commands: [VecDeque<Command>; 2],
@@ -179,9 +180,11 @@ impl Driver {
     }
 
     pub fn handle_event(&mut self, event: Event) {
-        if let Event::Message { peer, .. } = event
-            && self.unaccepted_peers.remove(&peer)
+        if let Event::Message { peer, ref bytes } = event
+            && self.unaccepted_peers.contains(&peer)
+            && !matches!(Message::parse(bytes.clone()), Ok(Some(Message::Request(_))))
         {
+            self.unaccepted_peers.remove(&peer);
             self.update_snapshot(|snapshot, _| snapshot.accept_pass(peer));
         }
         if matches!(event, Event::Committed { is_durable: true }) {

@@ -66,15 +66,23 @@ impl Keyring {
     ///
     /// A key that the manifest lacks is accepted: the CA certified it, so it is from a manifest that is still to arrive.
     pub fn authenticate_peer(&self, certificate: &CertificateDer<'_>) -> Result<NodeId> {
-        let (node, key) = (extract_node(certificate)?, extract_public_key(certificate)?);
         let peers = self.peers.read();
-        let peer = peers.get(node.index()).with_context(|| format!("node index {} is not in the manifest", node.0))?;
-        let MemberEntry { name, keys, revoked_from, .. } = &peer.entry;
-        ensure!(revoked_from.is_none(), "node {name:?} is revoked");
-        let is_replaced = keys.iter().rev().skip(1).any(|replaced| replaced[..] == key.as_bytes()[..]);
-        ensure!(!is_replaced, "node {name:?} presented a replaced key");
-        Ok(node)
+        authenticate_member(certificate, |node| Some(&peers.get(node.index())?.entry))
     }
+}
+
+/// As [`Keyring::authenticate_peer`], under the manifest whose entries `find_member` returns.
+pub fn authenticate_member<'a>(
+    certificate: &CertificateDer<'_>,
+    find_member: impl FnOnce(NodeId) -> Option<&'a MemberEntry>,
+) -> Result<NodeId> {
+    let (node, key) = (extract_node(certificate)?, extract_public_key(certificate)?);
+    let MemberEntry { name, keys, revoked_from, .. } =
+        find_member(node).with_context(|| format!("node index {} is not in the manifest", node.0))?;
+    ensure!(revoked_from.is_none(), "node {name:?} is revoked");
+    let is_replaced = keys.iter().rev().skip(1).any(|replaced| replaced[..] == key.as_bytes()[..]);
+    ensure!(!is_replaced, "node {name:?} presented a replaced key");
+    Ok(node)
 }
 
 impl Signer for Keyring {

@@ -451,6 +451,13 @@ impl Manifest {
     }
 }
 
+/// Returns the keys of the pages that a manifest with `member_count` members needs for the present entry of `node`.
+pub fn list_member_page_keys(member_count: usize, node: NodeId) -> Vec<RecordKey> {
+    (member_count.min(node.index()) / MEMBERS_PER_PAGE..=node.index() / MEMBERS_PER_PAGE)
+        .map(|index| Section::Members.get_key(Audience::All, index as u16))
+        .collect()
+}
+
 fn encode_list<T: Message + Default + Clone + std::fmt::Debug>(entries: &[T]) -> Vec<u8> {
     ListPage { entries: entries.to_vec() }.encode_to_vec()
 }

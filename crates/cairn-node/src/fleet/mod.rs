@@ -19,6 +19,6 @@ pub use assembler::{Assembler, Changes};
 pub use bundle::{Bundle, CONFIG_FILE, Credentials, initialize_data_directory};
 pub use certificates::get_server_name;
 pub use held::{HeldPages, abbreviate_list};
-pub use keyring::Keyring;
+pub use keyring::{Keyring, authenticate_member};
 pub use manifest::FleetSettings;
 pub use received::ReceivedManifest;

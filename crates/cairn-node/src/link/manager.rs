@@ -28,6 +28,7 @@ use super::beacon::{Beacon, BeaconKind, ReceivedBeacon};
 use super::directory::PeerDirectory;
 use super::discovery::Discovery;
 use super::endpoint::{Endpoint, EndpointEvent, PathKind, find_claimed_dialer, is_routine_handshake_failure};
+use super::manifest_request::ManifestRequests;
 use super::outbox::Outbox;
 use super::profile::PlanHint;
 use super::sender::compute_read_ahead_bytes;
@@ -64,6 +65,7 @@ pub struct LinkManager {
     /// By peer: [`Link::receptions`].
     receptions: HashMap<NodeId, watch::Sender<()>>,
     neighbors: Neighbors,
+    manifest_requests: ManifestRequests,
     link_tasks: JoinSet<Arc<Link>>,
     started_at: Timestamp,
     search_timers: SearchTimers,
@@ -89,6 +91,7 @@ impl LinkManager {
             attempts: HashMap::new(),
             receptions: HashMap::new(),
             neighbors: Neighbors::default(),
+            manifest_requests: ManifestRequests::default(),
             link_tasks: JoinSet::new(),
             search_timers: SearchTimers::default(),
             review_at: Instant::now(),
@@ -142,7 +145,9 @@ impl LinkManager {
 
     fn handle_beacon(&mut self, received: &ReceivedBeacon) {
         let Beacon { sender, kind } = received.beacon;
-        if sender == self.handle.id || self.directory.snapshot.fleet.get_role(sender).is_none() {
+        // An unlisted sender may have a newer manifest. The answer makes it dial.
+        let member = self.directory.snapshot.fleet.nodes.get(sender.index());
+        if sender == self.handle.id || member.is_some_and(|member| member.is_revoked) {
             return;
         }
         match kind {
@@ -179,8 +184,9 @@ impl LinkManager {
     fn open_link(&mut self, connection: Connection, path_kind: PathKind) -> Result<()> {
         // A manifest that arrives after this is checked against the open link.
         self.refresh_snapshot();
-        let peer = authenticate_connection(&connection, &self.handle.keyring)
-            .inspect_err(|error| connection.close(0u32.into(), error.to_string().as_bytes()))?;
+        let peer = authenticate_connection(&connection, &self.handle.keyring).inspect_err(|error| {
+            self.manifest_requests.refuse_link(connection.clone(), error.to_string(), &self.handle, &self.workers);
+        })?;
         anyhow::ensure!(peer != self.handle.id, "the peer presented this node's own certificate");
         if self.is_crossed_by_preferred_link(peer, &connection) {
             connection.close(0u32.into(), b"both nodes dialed");

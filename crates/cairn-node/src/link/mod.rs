@@ -9,6 +9,7 @@ mod directory;
 mod discovery;
 mod endpoint;
 mod manager;
+mod manifest_request;
 mod outbox;
 mod pacer;
 mod profile;

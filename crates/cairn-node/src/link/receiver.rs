@@ -13,7 +13,7 @@ use cairn_model::frame::{FRAME_PREFIX_BYTES, Frame};
 use cairn_model::item::CHUNK_BYTES;
 use cairn_model::message::{MAX_MESSAGE_BYTES, Message};
 use cairn_store::{ReceptionWriter, StoreError, StoredPayload};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::{Semaphore, watch};
 
 use super::outbox::{FRAGMENT_FLAG, LAST_FRAGMENT_FLAG};
@@ -55,28 +55,36 @@ pub async fn receive_streams(link: &Arc<Link>, handle: &NodeHandle) {
     });
 }
 
-/// Reassembles the control messages, and submits them to the driver.
-async fn receive_messages(link: &Arc<Link>, handle: &NodeHandle, mut stream: OrderedStream) -> Result<Infallible> {
-    let is_robot = handle.get_snapshot().fleet.get_role(link.peer) == Some(Role::Robot);
-    let queue_limit = Arc::new(Semaphore::new(MAX_MESSAGE_BYTES));
-    let (mut urgent_buffer, mut bulk_buffer) = (Vec::new(), Vec::new());
+/// Returns the next whole message of a control stream, and whether it came in fragments. `bulk_buffer` keeps the fragments
+/// that an urgent message has interrupted.
+pub async fn read_message(stream: &mut (impl AsyncRead + Unpin), bulk_buffer: &mut Vec<u8>) -> Result<(Bytes, bool)> {
+    let mut urgent_buffer = Vec::new();
     loop {
         let prefix = stream.read_u32().await?;
         let flags = prefix & (FRAGMENT_FLAG | LAST_FRAGMENT_FLAG);
-        let buffer = if flags == 0 { &mut urgent_buffer } else { &mut bulk_buffer };
+        let buffer = if flags == 0 { &mut urgent_buffer } else { &mut *bulk_buffer };
         let (start, length) = (buffer.len(), buffer.len() + (prefix - flags) as usize);
         ensure!(length <= MAX_MESSAGE_BYTES, "message length {length} exceeds the limit of {MAX_MESSAGE_BYTES} bytes");
         buffer.resize(length, 0);
         stream.read_exact(&mut buffer[start..]).await?;
-        if flags == FRAGMENT_FLAG {
-            continue;
+        if flags != FRAGMENT_FLAG {
+            // A record keeps the allocation of its message.
+            return Ok((std::mem::take(buffer).into_boxed_slice().into(), flags != 0));
         }
-        let permit = queue_limit.clone().acquire_many_owned(length.max(MIN_MESSAGE_COST_BYTES) as u32).await?;
-        // A record keeps the allocation of its message.
-        let (link, bytes) = (link.clone(), Bytes::from(std::mem::take(buffer).into_boxed_slice()));
-        let deferral = match flags {
-            0 => Message::is_opening_demand(&bytes).then_some(Deferral::OpeningDemand),
-            _ => is_robot.then_some(Deferral::BulkMessage),
+    }
+}
+
+/// Submits the control messages to the driver.
+async fn receive_messages(link: &Arc<Link>, handle: &NodeHandle, mut stream: OrderedStream) -> Result<Infallible> {
+    let is_robot = handle.get_snapshot().fleet.get_role(link.peer) == Some(Role::Robot);
+    let queue_limit = Arc::new(Semaphore::new(MAX_MESSAGE_BYTES));
+    let mut bulk_buffer = Vec::new();
+    loop {
+        let (link, (bytes, is_bulk)) = (link.clone(), read_message(&mut stream, &mut bulk_buffer).await?);
+        let permit = queue_limit.clone().acquire_many_owned(bytes.len().max(MIN_MESSAGE_COST_BYTES) as u32).await?;
+        let deferral = match is_bulk {
+            false => Message::is_opening_demand(&bytes).then_some(Deferral::OpeningDemand),
+            true => is_robot.then_some(Deferral::BulkMessage),
         };
         let handle_message = move |driver: &mut Driver| {
             if driver.is_current(&link) {

@@ -77,9 +77,14 @@ impl TlsConfigs {
 
 /// Returns the node at the other end of an established `connection`, if the current manifest allows it a link.
 pub fn authenticate_connection(connection: &quinn::Connection, keyring: &Keyring) -> Result<NodeId> {
-    let identity = connection.peer_identity();
-    let chain = identity.as_ref().and_then(|identity| identity.downcast_ref::<Vec<CertificateDer<'static>>>());
-    keyring.authenticate_peer(chain.and_then(|chain| chain.first()).context("the peer presented no certificate")?)
+    keyring.authenticate_peer(&get_peer_certificate(connection)?)
+}
+
+/// Returns the certificate that the fleet's CA has issued to the other end of an established `connection`.
+pub fn get_peer_certificate(connection: &quinn::Connection) -> Result<CertificateDer<'static>> {
+    let chain =
+        connection.peer_identity().and_then(|identity| identity.downcast::<Vec<CertificateDer<'static>>>().ok());
+    chain.and_then(|chain| chain.into_iter().next()).context("the peer presented no certificate")
 }
 
 /// Returns whether the peer of an established `connection` reassembles fragments. Release 0.2.0 does not.

@@ -67,18 +67,81 @@ fn start_releases_nothing_on_the_receipt_of_a_station_that_was_revoked_since_the
     assert_eq!((&status["counters"]["released_count"], &status["backlog"]["count"]), (&0.into(), &1.into()));
 }
 
-#[test]
-#[should_panic(expected = "north has not learned of its peers")]
-fn station_with_a_new_disk_and_the_bundle_of_its_enrolment_learns_of_later_peers() {
-    let workspace = Workspace::new();
-    let [north, _south, _rover] = start_fleet(&workspace);
+/// Stops `north`, and gives it a new disk and the bundle of its enrolment.
+fn reset_north(workspace: &Workspace, north: NodeProcess) {
     workspace.wait_until("north", "status", |_| workspace.0.path().join("north/received.records").exists());
     drop(north);
     fs::remove_file(workspace.0.path().join("north/received.records")).unwrap();
-    replace_disk(&workspace, "north");
+    replace_disk(workspace, "north");
+}
+
+fn count_nodes(fleet_status: &serde_json::Value) -> Option<usize> {
+    fleet_status["nodes"].as_array().map(Vec::len)
+}
+
+#[test]
+fn station_with_a_new_disk_and_the_bundle_of_its_enrolment_learns_of_later_peers() {
+    let workspace = Workspace::new();
+    let [north, _south, _rover] = start_fleet(&workspace);
+    reset_north(&workspace, north);
     let _north = workspace.start_node("north");
     // The robot dials it during their permanent contact.
-    std::thread::sleep(std::time::Duration::from_secs(5));
-    let node_count = workspace.request_json("north", "status --fleet")["nodes"].as_array().unwrap().len();
-    assert_eq!(node_count, 3, "north has not learned of its peers");
+    workspace.wait_until("north", "status --fleet", |status| count_nodes(status) == Some(3));
+    let id = workspace.put_observation("rover", Timestamp::now());
+    workspace.wait_until_saved("rover", &id);
+}
+
+/// `south` has the higher index, so it dials only after `north` has answered its beacons.
+#[test]
+fn station_with_a_new_disk_and_the_bundle_of_its_enrolment_recovers_from_a_later_station() {
+    let workspace = Workspace::new();
+    let [north, _south, rover] = start_fleet(&workspace);
+    let id = workspace.put_observation("rover", Timestamp::now());
+    workspace.wait_until_saved("rover", &id);
+    drop(rover);
+    reset_north(&workspace, north);
+    let _north = workspace.start_node("north");
+    workspace.wait_until_saved("north", &id);
+}
+
+#[test]
+fn unlisted_peer_whose_pages_are_older_than_those_in_force_gets_no_link() {
+    let workspace = Workspace::new();
+    workspace.run_command("fleet init");
+    enrol_node(&workspace, "north", "station");
+    let manifest_path = workspace.0.path().join("fleet/manifest.records");
+    let backup = fs::read(&manifest_path).unwrap();
+    let _north = workspace.install_bundle("north");
+    enrol_node(&workspace, "spare", "robot");
+    enrol_node(&workspace, "rover", "robot");
+    fs::rename(workspace.0.path().join("fleet/bundles"), workspace.0.path().join("abandoned")).unwrap();
+    fs::remove_file(&manifest_path).unwrap();
+    fs::write(&manifest_path, backup).unwrap();
+    // The restored directory gives the index of `spare` to `scout`, in a page with a higher number.
+    enrol_node(&workspace, "scout", "robot");
+    (1..4).for_each(|port| _ = workspace.run_command(&format!("fleet set-address scout 127.0.0.1:{port}")));
+    workspace.run_command("fleet publish --config north");
+
+    fs::rename(workspace.0.path().join("abandoned/rover"), workspace.0.path().join("rover")).unwrap();
+    let _rover = workspace.start_node("rover");
+    workspace
+        .wait_until("rover", "status", |status| status["warnings"].to_string().contains("2 is not in the manifest"));
+    let fleet_status = workspace.request_json("north", "status --fleet");
+    assert_eq!((count_nodes(&fleet_status), &fleet_status["nodes"][1]["name"]), (Some(2), &"scout".into()));
+    assert_eq!(workspace.request_json("north", "status")["recent_passes"], serde_json::json!([]));
+}
+
+#[test]
+fn robot_hears_from_its_only_peer_that_the_replacement_of_that_peers_key_is_undone() {
+    let workspace = Workspace::new();
+    let [_north, south, _rover] = start_fleet(&workspace);
+    workspace.wait_until("rover", "status", |status| status["open_links"].to_string().contains("north"));
+    drop(south);
+    workspace.run_command("fleet replace-key north");
+    workspace.run_command("fleet publish --config north");
+    workspace.wait_until("north", "status", |status| status["warnings"].to_string().contains("\\\"rover\\\" refused"));
+    workspace.run_command("fleet replace-key north --undo");
+    workspace.run_command("fleet publish --config north");
+    let id = workspace.put_observation("rover", Timestamp::now());
+    workspace.wait_until("north", &format!("get {id}"), |observation| observation["state"].is_string());
 }
