@@ -11,6 +11,4 @@ A first attempt watched for `Unstored`. It passed its unit test and failed on re
 
 **Cost.** One failed read or write can cause 10 minutes of relaying.
 
-**Not fixed.** The link still repeats the payloads at its full rate while the writes fail.
-
 **Tests.** `station_behind_one_whose_writes_fail_is_a_relay_target`, and `station_behind_one_whose_writes_fail_is_a_relay_target_until_the_failures_end`.

@@ -27,6 +27,7 @@ pub fn receive_reading(services: &mut Services, peer: NodeId, reading: ClockRead
     let link = &mut services.links[peer];
     services.clock.record_reading(peer, reading.time);
     link.peer_state_mut().has_other_time = has_elapsed(services.context.now, reading.time, CLOCK_TOLERANCE_MS);
+    link.scheduler_mut().record_clock_lead(&services.context, services.context.now.saturating_sub(reading.time));
     if reading.needs_reply {
         send_reading(link, services.context.now, false);
     }

@@ -13,7 +13,7 @@ use super::offers::answer_offers;
 use crate::contacts::list_served_robots;
 use crate::driver::{Action, Transfer};
 use crate::gossip::{self, Announcement};
-use crate::link::connection::Link;
+use crate::link::connection::{LONG_LINK_PERIOD_MS, Link};
 use crate::link::exchange::AnnouncementCause;
 use crate::planner::requests::RequestedPayloads;
 use crate::role::{LinkEvent, MessageStatus, RoleHandler};
@@ -129,6 +129,8 @@ fn announce_records(services: &mut Services, role: &dyn RoleHandler, peer: NodeI
     let link = &mut services.links[peer];
     let peer_role = link.peer_role();
     let generation = services.records.get_generation(peer_role);
+    link.exchange_mut()
+        .expire_known_versions(services.context.now, services.context.cycle_ms().max(LONG_LINK_PERIOD_MS));
     let Some(cause) = link.exchange_mut().poll_announcement(services.context.now, generation) else { return };
     let mut entries = if peer_role == Role::Robot {
         let mut announcement = Announcement::new(&services.context, &services.records, &mut services.ledger);
@@ -333,6 +335,10 @@ fn receive_satellite_inventory(
     link.scheduler_mut().record_inventory(&aliases, inventory.free_bytes);
     link.peer_state_mut().custody_streams.extend(inventory.custody_streams.iter().copied().map(StreamId));
     if inventory.is_last && services.context.role != Role::Robot {
+        let evicted = link.scheduler_mut().finish_inventory();
+        if !evicted.is_empty() {
+            role.handle_link_event(services, peer, LinkEvent::PayloadsUnstored(&evicted));
+        }
         plan_link(services, role, peer);
         services.links[peer].exchange_mut().request_announcement();
     }
@@ -380,7 +386,8 @@ pub fn poll_transfers(
         // A repeated upload is due when the link opens. A station that has it may be unable to read and forward it.
         let is_repeated = transfer.priority.deadline <= Deadline::At(opened_at);
         let can_forward = |role| role == Role::Satellite || (role == Role::Station && !is_repeated);
-        let has_copy = |other: &Link| can_forward(other.peer_role()) && other.holdings().contains(transfer.item.alias);
+        let has_copy =
+            |other: &Link| can_forward(other.peer_role()) && other.scheduler().is_likely_held(transfer.item.alias);
         transfer.priority.class == TransferClass::Archive
             && other_links.clone().any(has_copy)
             && !handler.is_last_copy(transfer.item.alias)

@@ -83,11 +83,13 @@ fn answer_offer(
     let mut decisions = vec![OfferDecision::Postponed; offer.entries.len()];
     for &index in order {
         let entry = &offer.entries[index];
-        let view = create_view(services, peer, limits);
-        let decision = decide_offer(&view, entry);
+        let mut decision = decide_offer(&create_view(services, peer, limits), entry);
+        if decision.is_grant() && !services.links[peer].receiver_mut().admit_retry(entry.alias(), now) {
+            decision = OfferDecision::Postponed;
+        }
         let status = decision.to_status();
         if status == OfferStatus::NoSpace {
-            reply.free_bytes = compute_size_limit(&view, &services.eviction, entry);
+            reply.free_bytes = compute_size_limit(&create_view(services, peer, limits), &services.eviction, entry);
             services.counters.refused_offer_count += 1;
         }
         if is_custody(entry, services.context.role) && (decision.is_grant() || status == OfferStatus::NoSpace) {

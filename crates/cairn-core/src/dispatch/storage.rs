@@ -69,7 +69,9 @@ pub fn handle_store_failure(services: &mut Services, alias: Alias, sender: Optio
     if let Some(link) = sender.and_then(|sender| services.links.get_mut(sender)) {
         link.request_reconciliation();
         // Between stations, the comparison of holdings already brings the payload again.
-        if !link.is_backbone() {
+        if link.is_backbone() {
+            link.receiver_mut().record_backbone_failure(alias, services.context.now);
+        } else {
             link.receiver_mut().record_store_failure(alias, services.context.now);
         }
     }

@@ -76,6 +76,8 @@ impl ThroughputMeter {
 pub struct LinkBudget {
     /// `None` when the link is open outside the plan.
     end_at: Option<Timestamp>,
+    /// How long the contact of `end_at` had lasted when this budget was made.
+    start_delay_ms: i64,
     /// When a contact begins to describe the link, other than by following `end_at`.
     next_contact_at: Option<Timestamp>,
     is_half_duplex: bool,
@@ -118,6 +120,7 @@ impl LinkBudget {
         };
         Self {
             end_at,
+            start_delay_ms: contact.filter(is_on_time).map_or(0, |contact| (now - contact.start_at).max(0)),
             next_contact_at,
             is_half_duplex,
             air_time_share: if is_half_duplex { 0.5 } else { 1.0 },
@@ -137,6 +140,14 @@ impl LinkBudget {
 
     pub fn end_at(&self) -> Option<Timestamp> {
         self.end_at
+    }
+
+    pub fn start_delay_ms(&self) -> i64 {
+        self.start_delay_ms
+    }
+
+    pub fn delay_end(&mut self, delay_ms: i64) {
+        self.end_at = self.end_at.map(|end_at| end_at.saturating_add(delay_ms));
     }
 
     pub fn drained_at(&self) -> Timestamp {

@@ -170,6 +170,7 @@ impl Link {
 
     pub fn record_acknowledgement(&mut self, alias: Alias) {
         self.unacknowledged.take_if(|unacknowledged| *unacknowledged == alias);
+        self.scheduler.record_stored(alias);
     }
 
     /// Returns whether the peer has yet to acknowledge the last transfer.

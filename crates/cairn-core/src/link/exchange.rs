@@ -8,7 +8,7 @@ use cairn_model::message::{ProtocolError, RecordVersion};
 use cairn_model::record::{RecordKey, RecordKind};
 use rustc_hash::FxHashMap;
 
-use crate::timer::Timer;
+use crate::timer::{Timer, has_elapsed};
 
 /// Bounds the memory that a peer's announcements take. A fleet of 4,000 robots has about 100,000 live records.
 const MAX_ANNOUNCED_COUNT: usize = 1 << 22;
@@ -36,6 +36,8 @@ pub struct RecordExchange {
     known_versions: FxHashMap<RecordKey, u64>,
     /// The same for every version of the incarnations records, whose versions do not show which is the later one.
     known_incarnations: BTreeSet<(RecordKey, u64)>,
+    /// When the known versions were last forgotten.
+    reset_at: Option<Timestamp>,
     /// The generation of the record table at the last announcement. `None` while one is requested.
     announced_generation: Option<u64>,
     timer: Timer,
@@ -75,6 +77,14 @@ impl RecordExchange {
     /// Makes the next announcement scan the records again, because the peer's needs have changed.
     pub fn invalidate_announcement(&mut self) {
         self.announced_generation = Some(0);
+    }
+
+    /// Forgets the known versions once per `period_ms`, because on a lasting link the peer's records expire.
+    pub fn expire_known_versions(&mut self, now: Timestamp, period_ms: i64) {
+        if has_elapsed(now, *self.reset_at.get_or_insert(now), period_ms) {
+            (self.known_versions, self.known_incarnations, self.reset_at) = Default::default();
+            self.announced_generation = self.announced_generation.and(Some(0));
+        }
     }
 
     /// Returns why an announcement is due, if one is, for a record table at `generation`.

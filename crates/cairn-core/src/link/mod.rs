@@ -16,4 +16,6 @@ pub mod scheduler;
 pub mod table;
 
 #[cfg(test)]
+mod lasting_tests;
+#[cfg(test)]
 mod tests;

@@ -10,7 +10,7 @@ use cairn_model::storage::StorageClass;
 
 use super::queue::{MAX_OFFER_ENTRY_COUNT, MAX_OUTSTANDING_OFFER_COUNT};
 use super::scheduler::GRANT_EXCLUSION_MS;
-use crate::timer::has_elapsed;
+use crate::timer::{Timer, has_elapsed};
 
 /// A link that has been granted nothing for this long may race another link that brings the same item.
 const RACE_DELAY_MS: i64 = 3000;
@@ -19,8 +19,20 @@ const RACE_DELAY_MS: i64 = 3000;
 const RETRY_DELAY_MS: i64 = 4000;
 /// The longest delay is about one pass.
 const MAX_RETRY_DOUBLING_COUNT: u32 = 6;
+/// While no write of another station's payloads succeeds, it may repeat one of the failed ones this often.
+const PROBE_PERIOD_MS: i64 = 60_000;
+/// It may repeat all of them this often, in case that one fails for a reason of its own.
+const FULL_RETRY_PERIOD_MS: i64 = 1_800_000;
 /// Far above what a link carries during one read of the index.
 const MAX_DEFERRED_BYTES: usize = 64 << 20;
+
+/// Each comparison of holdings offers these again, and a disk that keeps failing would draw them at the link's full rate.
+struct FailedPayloads {
+    aliases: AliasSet,
+    first_failed_at: Timestamp,
+    /// Lets one of them through per [`PROBE_PERIOD_MS`].
+    probe_timer: Timer,
+}
 
 #[derive(Default)]
 pub struct Receiver {
@@ -40,6 +52,8 @@ pub struct Receiver {
     unstored: Option<(Timestamp, AliasSet)>,
     /// How often it has been told of failures since the last successful write.
     retry_count: u32,
+    /// Between stations: the payloads that have failed since the last successful write.
+    failed: Option<FailedPayloads>,
     /// Oldest first. They wait while a station reads a retired stream that the first of them names.
     deferred_messages: VecDeque<Message>,
     deferred_bytes: usize,
@@ -96,12 +110,28 @@ impl Receiver {
     pub fn record_payload(&mut self, now: Timestamp) {
         self.last_payload_at = Some(now);
         self.retry_count = 0;
+        self.failed = None;
     }
 
     pub fn record_store_failure(&mut self, alias: Alias, now: Timestamp) {
         if !self.is_discarded(alias) {
             self.unstored.get_or_insert_with(|| (now, AliasSet::new())).1.insert(alias);
         }
+    }
+
+    /// The counterpart of [`Self::record_store_failure`] between stations.
+    pub fn record_backbone_failure(&mut self, alias: Alias, now: Timestamp) {
+        let create =
+            || FailedPayloads { aliases: AliasSet::new(), first_failed_at: now, probe_timer: Timer::default() };
+        self.failed.get_or_insert_with(create).aliases.insert(alias);
+    }
+
+    /// Returns whether `alias` may be granted, although its last transfer may have failed.
+    pub fn admit_retry(&mut self, alias: Alias, now: Timestamp) -> bool {
+        self.failed.take_if(|failed| has_elapsed(now, failed.first_failed_at, FULL_RETRY_PERIOD_MS));
+        self.failed
+            .as_mut()
+            .is_none_or(|failed| !failed.aliases.contains(alias) || failed.probe_timer.poll(now, PROBE_PERIOD_MS))
     }
 
     /// Returns the payloads that the peer should now offer again.

@@ -74,6 +74,13 @@ impl Resends {
         }
     }
 
+    /// Follows a step of the clock by `step_ms`.
+    pub fn shift_times(&mut self, step_ms: i64) {
+        for time in self.recent.iter_mut().map(|(stored_at, _)| stored_at).chain(&mut self.resent_at) {
+            *time = time.saturating_add(step_ms);
+        }
+    }
+
     fn reset_counts(&mut self, now: Timestamp) {
         (self.sent, self.resent, self.counted_since) = (AliasSet::new(), AliasSet::new(), now);
     }

@@ -28,6 +28,8 @@ pub const GRANT_EXCLUSION_MS: i64 = 180_000;
 const GRANT_REVIEW_MS: i64 = GRANT_EXCLUSION_MS / 3;
 /// An open link has a tick every second. A gap of this much real time means that the clock has stepped forward.
 const CLOCK_STEP_MS: f64 = 10_000.0;
+/// A smaller difference from the peer's clock may be only the time that its reading took to arrive.
+const MIN_CLOCK_LEAD_MS: i64 = 2000;
 /// Declined transfers are offered again this often, so that two retries fit in the 20 s of promise 4.
 pub const OFFER_RETRY_MS: i64 = 8000;
 /// A full peer may still accept some of the queued copies. Until the first payload, each offer that it refuses doubles
@@ -54,6 +56,10 @@ pub struct LinkScheduler {
     queue: SendQueue,
     /// What the peer has stated that it holds, has sent, or has been sent. Empty between stations.
     holdings: AliasSet,
+    /// The parts so far of a satellite's inventory that is not its first on this link.
+    next_inventory: Option<AliasSet>,
+    /// What the peer has failed to store, and has not acknowledged since.
+    unstored: AliasSet,
     /// Used towards a robot, and between stations.
     resends: Resends,
     /// What the deliveries of the present plan lack of [`FULL_PLAN_SHARE`].
@@ -78,6 +84,8 @@ pub struct LinkScheduler {
     retry_timer: Timer,
     grant_timer: Timer,
     ticked_at: Option<Timestamp>,
+    /// How far this node's clock may be ahead, so that the contact ends that much later by it.
+    clock_lead_ms: i64,
 }
 
 impl LinkScheduler {
@@ -87,6 +95,8 @@ impl LinkScheduler {
             budget: LinkBudget::new(&context.config, peer, context.now),
             queue: SendQueue::default(),
             holdings: AliasSet::new(),
+            next_inventory: None,
+            unstored: AliasSet::new(),
             resends: Resends::default(),
             unplanned_bytes: u64::MAX,
             archived: None,
@@ -102,6 +112,7 @@ impl LinkScheduler {
             retry_timer: Timer::started_at(context.now),
             grant_timer: Timer::started_at(context.now),
             ticked_at: None,
+            clock_lead_ms: 0,
         }
     }
 
@@ -233,10 +244,31 @@ impl LinkScheduler {
     pub fn record_inventory(&mut self, aliases: &AliasSet, free_bytes: u64) {
         self.holdings.insert_all(aliases);
         self.free_bytes = free_bytes;
+        if let Some(inventory) = &mut self.next_inventory {
+            inventory.insert_all(aliases);
+        }
+    }
+
+    /// Notes the last part of an inventory. Forgets and returns what the satellite had, and no longer lists.
+    pub fn finish_inventory(&mut self) -> AliasSet {
+        let inventory = self.next_inventory.replace(AliasSet::new());
+        let evicted = inventory.map_or_else(AliasSet::new, |inventory| self.holdings.difference(&inventory));
+        self.holdings.remove_all(&evicted);
+        evicted
     }
 
     pub fn record_unstored(&mut self, aliases: &AliasSet) {
         self.holdings.remove_all(aliases);
+        self.unstored.insert_all(aliases);
+    }
+
+    pub fn record_stored(&mut self, alias: Alias) {
+        self.unstored.remove(alias);
+    }
+
+    /// Returns whether the peer holds `alias`, or is being sent it without having failed to store it before.
+    pub fn is_likely_held(&self, alias: Alias) -> bool {
+        self.holdings.contains(alias) && !self.unstored.contains(alias)
     }
 
     /// Forgets the peer's holdings, which on a long link its evictions have made wrong.
@@ -351,6 +383,11 @@ impl LinkScheduler {
         // After a step, the planned end would make the link skip transfers that still fit.
         let gap_ms = self.ticked_at.replace(context.now).map_or(0, |time| context.now.saturating_sub(time));
         let has_stepped = self.budget.end_at().is_some() && gap_ms as f64 >= CLOCK_STEP_MS * context.config.speed;
+        if has_stepped {
+            self.clock_lead_ms = self.clock_lead_ms.saturating_add(gap_ms);
+        } else if gap_ms < 0 {
+            self.resends.shift_times(gap_ms);
+        }
         if has_stepped || self.budget.is_outdated(&context.config, self.peer, context.now) {
             self.reset_budget(context);
         }
@@ -375,9 +412,21 @@ impl LinkScheduler {
         }
     }
 
+    /// Notes that this node's clock is `lead_ms` ahead of the peer's. If it is the wrong one, the link has seemed to open
+    /// that much late, and the planned end would make it skip transfers that still fit.
+    pub fn record_clock_lead(&mut self, context: &Context, lead_ms: i64) {
+        let lead_ms = lead_ms.min(self.budget.start_delay_ms());
+        if lead_ms >= self.clock_lead_ms.saturating_add(MIN_CLOCK_LEAD_MS) {
+            self.budget.delay_end(lead_ms - self.clock_lead_ms);
+            self.clock_lead_ms = lead_ms;
+            self.queue.retry_overflow(context.now);
+        }
+    }
+
     /// Reads the link's rate and end from the contact plan again.
     pub fn reset_budget(&mut self, context: &Context) {
         let previous = std::mem::replace(&mut self.budget, LinkBudget::new(&context.config, self.peer, context.now));
+        self.budget.delay_end(self.clock_lead_ms.min(self.budget.start_delay_ms()));
         if previous.is_half_duplex() && self.budget.is_half_duplex() {
             self.budget.set_air_time_share(previous.air_time_share());
         }

@@ -21,7 +21,7 @@ use crate::link::budget::LinkBudget;
 use crate::link::scheduler::GRANT_EXCLUSION_MS;
 use crate::tests::harness::*;
 
-fn create_contact(node_a: NodeId, node_b: NodeId, period_ms: [Timestamp; 2], rate_bps: u64) -> Contact {
+pub(super) fn create_contact(node_a: NodeId, node_b: NodeId, period_ms: [Timestamp; 2], rate_bps: u64) -> Contact {
     Contact {
         start_at: START + period_ms[0],
         end_at: START + period_ms[1],
@@ -36,7 +36,7 @@ fn create_contact(node_a: NodeId, node_b: NodeId, period_ms: [Timestamp; 2], rat
 }
 
 /// Stores `count` items that are far apart, and returns a demand for the ground of all.
-fn store_demanded_items(satellite: &mut Harness, count: u32) -> Demand {
+pub(super) fn store_demanded_items(satellite: &mut Harness, count: u32) -> Demand {
     let create_distant_item = |sequence| -> Arc<Item> {
         let position = Position::from_degrees(68.0 + f64::from(sequence) / 100.0, -150.0).unwrap();
         let metadata = Metadata { position, ..create_metadata(sequence) };
@@ -56,13 +56,13 @@ fn store_demanded_items(satellite: &mut Harness, count: u32) -> Demand {
     }
 }
 
-fn pass_demand(satellite: &mut Harness, demand: &Demand) {
+pub(super) fn pass_demand(satellite: &mut Harness, demand: &Demand) {
     satellite
         .pass_record(SECOND_ROBOT, &sign_record(RecordKind::DEMAND, 0, SECOND_ROBOT, satellite.now as u64, demand));
 }
 
 /// Grants and takes all that `sender` offers to `peer` in `duration_s`. Returns the sequence numbers.
-fn receive_transfers(sender: &mut Harness, peer: NodeId, duration_s: u32) -> Vec<u32> {
+pub(super) fn receive_transfers(sender: &mut Harness, peer: NodeId, duration_s: u32) -> Vec<u32> {
     let mut transfers = Vec::new();
     for _ in 0..duration_s {
         for message in std::mem::take(&mut sender.sent) {

@@ -115,7 +115,6 @@ fn count_uploaded_bytes(offset_ms: i64) -> u32 {
 }
 
 #[test]
-#[should_panic(expected = "the upload that fits in the pass is incomplete")]
 fn robot_whose_clock_is_ahead_uploads_until_the_true_end_of_a_pass() {
     assert_eq!(count_uploaded_bytes(0), SIZE_BYTES);
     assert_eq!(count_uploaded_bytes(20_000), SIZE_BYTES, "the upload that fits in the pass is incomplete");

@@ -1,0 +1,116 @@
+//! A link that lasts for cycles forgets what has become untrue, and does not block other links.
+
+use cairn_model::alias::AliasSet;
+use cairn_model::item::CHUNK_BYTES;
+use cairn_model::message::{Hello, Inventory, Message, Offer, OfferEntry, OfferStatus};
+use cairn_model::record::RecordKind;
+use cairn_model::storage::StorageClass;
+use cairn_model::transfer::TransferClass;
+
+use super::tests::{pass_demand, receive_transfers, store_demanded_items};
+use crate::driver::Event;
+use crate::tests::harness::*;
+
+fn create_set(sequences: impl IntoIterator<Item = u32>) -> AliasSet {
+    sequences.into_iter().map(create_alias).collect()
+}
+
+#[test]
+fn upload_that_one_peer_fails_to_store_goes_on_another_link() {
+    let mut robot = Harness::new(ROBOT);
+    robot.store_in_custody(0);
+    robot.open_link(STATION);
+    assert_eq!(receive_transfers(&mut robot, STATION, 2), [0]);
+    robot.pass_message(STATION, Message::Unstored(create_set([0]).to_encoded()));
+    assert_eq!(receive_transfers(&mut robot, STATION, 2), [0]);
+    robot.open_link(SATELLITE);
+    assert_eq!(receive_transfers(&mut robot, SATELLITE, 2), [0]);
+}
+
+#[test]
+fn station_reloads_what_a_linked_satellite_no_longer_lists() {
+    let mut station = Harness::new(STATION);
+    station.answers_loads = true;
+    station.store_in_custody(0);
+    station.open_link(SATELLITE);
+    let loaded = [vec![], vec![0], vec![]].map(|listed| {
+        let aliases = create_set(listed).to_encoded();
+        let inventory = Inventory { aliases, free_bytes: 1 << 30, is_last: true, ..Inventory::default() };
+        station.pass_message(SATELLITE, Message::Inventory(inventory));
+        receive_transfers(&mut station, SATELLITE, 30)
+    });
+    assert_eq!(loaded, [vec![0], vec![], vec![0]]);
+}
+
+#[test]
+fn records_are_announced_again_after_a_cycle() {
+    let mut satellite = Harness::new(SATELLITE);
+    satellite.open_link(STATION);
+    satellite.pass_record(STATION, &sign_incarnations(STATION, 1, &[1], &[]));
+    satellite.pass_record(STATION, &sign_receipt(STATION, 1, &[0]));
+    let has_receipt = |message: &Message| matches!(message, Message::Announce(list) if list.entries.iter().any(|entry| entry.key().kind == RecordKind::RECEIPT));
+    let is_announced = [0, 1].map(|_| {
+        (0..40).for_each(|_| satellite.advance_clock(100_000));
+        satellite.take_sent(STATION).iter().any(has_receipt)
+    });
+    assert_eq!(is_announced, [false, true]);
+}
+
+#[test]
+fn evicted_payload_is_sent_again_after_the_clock_has_stepped_back() {
+    let mut satellite = Harness::new(SATELLITE);
+    let demand = store_demanded_items(&mut satellite, 1);
+    satellite.advance_clock(86_400_000);
+    satellite.open_link(SECOND_ROBOT);
+    satellite.pass_record(SECOND_ROBOT, &sign_record(RecordKind::DEMAND, 0, SECOND_ROBOT, START as u64, &demand));
+    assert_eq!(receive_transfers(&mut satellite, SECOND_ROBOT, 2), [0]);
+    satellite.advance_clock(-86_400_000);
+    assert!(receive_transfers(&mut satellite, SECOND_ROBOT, 60).is_empty());
+    pass_demand(&mut satellite, &demand);
+    assert_eq!(receive_transfers(&mut satellite, SECOND_ROBOT, 30), [0]);
+}
+
+/// Offers `station` the payloads of `sequences`, and returns those that it grants.
+fn list_granted(station: &mut Harness, sequences: &[u32]) -> Vec<u32> {
+    let entries = sequences.iter().flat_map(|sequence| create_offer(*sequence).entries).collect();
+    station.sent.clear();
+    station.pass_message(SECOND_STATION, Message::Offer(Offer { entries, ..Offer::default() }));
+    let get_reply = |sent: &Message| if let Message::Reply(reply) = sent { Some(reply.clone()) } else { None };
+    let reply = station.sent.iter().find_map(get_reply).unwrap();
+    let granted = sequences.iter().zip(reply.statuses()).filter(|(_, status)| *status == OfferStatus::Granted);
+    granted.map(|(sequence, _)| *sequence).collect()
+}
+
+#[test]
+fn station_whose_writes_fail_takes_one_repeat_a_minute_until_one_succeeds() {
+    let mut station = Harness::new(STATION);
+    station.open_link(SECOND_STATION);
+    let mut fail_writes = |delay_ms, sequences: &[u32]| {
+        station.advance_clock(delay_ms);
+        let granted = list_granted(&mut station, sequences);
+        for sequence in &granted {
+            station.pass_event(Event::StoreFailed { alias: create_alias(*sequence), sender: Some(SECOND_STATION) });
+        }
+        granted
+    };
+    assert_eq!(fail_writes(0, &[0, 1, 2]), [0, 1, 2]);
+    assert_eq!(fail_writes(10_000, &[0, 1, 2]), [0]);
+    assert_eq!(fail_writes(10_000, &[0, 1, 2, 3]), [3]);
+    assert_eq!(fail_writes(60_000, &[0, 1, 2, 3]), [0]);
+    station.store_range(4, 0..SIZE_BYTES, StorageClass::Custody, Some(SECOND_STATION));
+    assert_eq!(list_granted(&mut station, &[0, 1, 2, 3]), [0, 1, 2, 3]);
+}
+
+#[test]
+fn handover_includes_the_ranges_that_a_satellite_has_acknowledged() {
+    let mut robot = Harness::new(ROBOT);
+    robot.store_in_custody(0);
+    robot.open_link(SATELLITE);
+    let entry = OfferEntry::new(create_alias(0), SIZE_BYTES, &(0..CHUNK_BYTES), TransferClass::Archive);
+    robot.pass_message(SATELLITE, Message::Acknowledge(Offer { entries: vec![entry], ..Offer::default() }));
+    robot.pass_event(Event::LinkClosed { peer: SATELLITE });
+    robot.advance_clock(2 * CYCLE_MS);
+    robot.open_link(SECOND_ROBOT);
+    robot.pass_message(SECOND_ROBOT, Message::Hello(Hello { lease_s: 600, ..Hello::default() }));
+    assert_eq!(robot.iter_offer_entries().map(|entry| entry.range().start).min(), Some(0));
+}
