@@ -123,6 +123,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Coverage counted no hazard while the answer listed one](coverage-omits-listed-hazard.md)
 - [An area with hazards was grey, as if never observed](coverage-omits-pending-hazards.md)
 - [A stray quote or a digit group changed a plan without a word](csv-misread-silently.md)
+- [Two damaged packs restarted a station for ever](damaged-packs-restart-station.md)
 - [The dashboard drew a grown hazard like a withdrawn one](dashboard-correction-looks-withdrawn.md)
 - [A slow download from the dashboard failed after a minute](dashboard-download-timeout.md)
 - [The dashboard showed a frozen answer as current](dashboard-frozen-after-pause.md)
@@ -136,6 +137,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [The dashboard rounded large integers in properties](dashboard-rounds-properties.md)
 - [Ground outside a searched view looked clear](dashboard-unsearched-ground-looks-clear.md)
 - [A station awaited a payload, and did not name its holder](dead-holder-is-not-named.md)
+- [A stop forgot `declare-lost`](declared-loss-is-forgotten.md)
 - [A polygon without area was empty in GeoParquet](degenerate-footprint-in-geoparquet.md)
 - [A dialer closed a slow link whose confirmation was on its way](dialer-drops-slow-handshake.md)
 - [A distant correction left no mark](distant-correction-leaves-no-mark.md)
@@ -155,6 +157,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A clock that is slightly ahead skips the last upload of a pass](fast-clock-skips-last-upload.md)
 - [A robot whose disk other files had filled raised no alert](filled-disk-raises-no-alert.md)
 - [A station's first offer displaces a better load](first-offer-displaces-better-load.md)
+- [Brief outages voided all receipts, and kept a station from signing](flapping-archive-stops-receipts.md)
 - [A node could not start on a full Btrfs, or rebuild its index on a full disk](full-disk-prevents-start.md)
 - [A robot said that it was full after its backlog was saved](full-flag-outlasts-backlog.md)
 - [A full table stores headers that its next write deletes](full-table-flips-headers.md)
@@ -186,8 +189,10 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A segment that was lost with the index went unnoticed](lost-index-hides-missing-segment.md)
 - [A station that loses its index with a segment raises no alert](lost-index-hides-missing-segment.md)
 - [A station forgot a lost retired stream, and never fetched it](lost-retired-stream-is-forgotten.md)
+- [Many failing packs hid a later outage](many-failing-packs-hide-outage.md)
 - [A robot that could not write kept its claim after an undone retraction](marks-outlive-undone-retraction.md)
 - [A station that lost a segment file raised no alert](missing-segment-raises-no-alert.md)
+- [A mount hid the packs of a stopped station](mount-hides-packs-of-stopped-station.md)
 - [A station panicked when a neighbour stopped](neighbor-restart-panics-station.md)
 - [Deep `properties` made answers and exports unreadable](nested-properties-stop-exports.md)
 - [A new disk had only the manifest of the enrolment](new-disk-old-manifest.md)
@@ -203,8 +208,10 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [One wrong read freed an intact copy when the quarantine was full](one-wrong-read-frees-copy.md)
 - [A lasting link never sent a payload again that the robot had evicted](open-link-never-resends-evicted.md)
 - [Another fleet claimed a directory without an index](other-fleet-claims-directory-without-index.md)
+- [New uploads ended a comparison with a station in an outage](outage-and-uploads-end-comparison.md)
 - [A station in an outage kept an origin from uploading to others](outage-blocks-uploads.md)
 - [Receipts counted while an upload hung](outage-during-an-upload.md)
+- [The end of an outage signed for a pack that was gone](outage-end-signs-for-missing-pack.md)
 - [An interrupted upload was not sent on the pass that was still open](overlapping-pass-drops-upload.md)
 - [A pack that returned with one bad byte was never read again](pack-returns-altered.md)
 - [A tiered station exceeded its quota by a third](packed-rows-exceed-quota.md)
@@ -219,6 +226,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A passing read error freed intact records](read-errors-free-intact-records.md)
 - [A station that could not write kept claiming completeness](read-only-station-claims.md)
 - [A readmission revived the receipts of a replaced disk](readmission-revives-receipts.md)
+- [A restored station did not compare state with a readmitted one](readmitted-station-is-not-compared.md)
 - [An index rebuild forgot a missing segment file](rebuild-forgets-missing-segment.md)
 - [Receipts for payloads that a station cannot read](receipts-in-an-outage.md)
 - [Copying the bundle again changed a store's nonce and broke its lock](recopied-bundle-changes-store-identity.md)
@@ -238,6 +246,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A robot that restarted between passes never reported its wrong clock](restarts-hide-clock-error.md)
 - [A robot that restarted often never saved some of its puts](restarts-stall-uploads.md)
 - [A restored station listed its backup as the whole archive](restored-station-lists-backup-as-whole.md)
+- [Retired observations stayed `saved` during an outage](retired-observation-is-saved-in-outage.md)
 - [After a step of the clocks, an origin on a lasting link never heard of a save](retired-receipt-is-not-announced-again.md)
 - [A comparison waited for a retired receipt](retired-receipt-stays-awaited.md)
 - [Retracted corrections displaced the mark of a valid one](retracted-corrections-displace-mark.md)
@@ -288,6 +297,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A lost sole copy raised no alert if its record's head was destroyed](unidentified-loss-raises-no-alert.md)
 - [A pack below the mount point](unmount-during-upload.md)
 - [A station that has not read its archive lists it as whole (open)](unread-archive-passes-as-whole.md)
+- [A station that had not read its archive passed as whole](unread-archive-passes-as-whole.md)
 - [One failed read of the archived manifest](unread-archived-manifest.md)
 - [A log pipe that nobody read stopped all links](unread-log-pipe-stops-saving.md)
 - [A passing read error left a false loss in the status](unreadable-zeros-stay-listed-as-lost.md)

@@ -1,12 +1,14 @@
-# A station that has not read its archive lists it as whole (open)
+# A station that had not read its archive passed as whole
 
-Found by a tester of the fixes, a model, on real processes. Release 0.3.0 has it too.
+**Found by** a tester of the fixes for catching up, a model, on real processes.
 
-**How it shows.** One station starts on a new disk while its archive is unmounted, and the other is restored from a backup. Both answer a listing with status 200,
-0 of 10 saved observations and `missing_count` 0. Either fault alone is handled.
+**How it showed.** One station started on a new disk while its archive was unmounted, and the other was restored from a backup. Both listed 0 of 10 saved observations with status 200.
 
-**Cause.** The core never learns that the index has yet to adopt the archive's packs. The station holds nothing, so its summary states no count, and both comparisons end.
+**Cause.** The state machine did not know that the index had yet to adopt the packs.
 
-**Not fixed.** No fix has been tried. The station should stay catching up, and say in its summary that it has yet to sign again, until its archive is adopted or declared lost.
+**Fix.** `Event::UnindexedPacksChanged` keeps the station catching up, and sets `is_signing_anew` in its summary, which keeps restarted peers waiting. That lasts until the adoption
+is complete, or `cairn archive declare-lost`. A pack that fails for 51 s beside readable ones counts as lost, as it does once it is indexed.
 
-**Test.** `tests/cases/unread_archive_passes_as_whole.py`, which is expected to fail.
+**Test.** `archive_outages::station_with_unindexed_packs_...` in cairn-core; `outages.rs` in cairn-archive; `tests/cases/unread_archive_passes_as_whole.py`.
+
+**Cost.** A station whose archive is unreachable at its first start, or after a repair, refuses listings until the archive works. So does each station that starts meanwhile.

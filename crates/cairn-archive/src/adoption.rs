@@ -21,12 +21,15 @@ const MIN_BATCH_ENTRY_COUNT: usize = 50_000;
 const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Adopts the newest packs first, so that one which replaced a damaged pack takes precedence. It skips those that cannot
-/// be listed or read while the location works, and then fails with one's error. A repeat continues with the remaining packs.
-pub fn adopt_packs(reader: &BucketReader, store: &Store) -> Result<()> {
+/// be listed or read while the location works, and returns their errors. A repeat continues with the remaining packs.
+pub fn adopt_packs(reader: &BucketReader, store: &Store) -> Result<Vec<anyhow::Error>> {
     let bucket = &reader.bucket;
-    let listing = list_packs(bucket, |hash| !matches!(store.find_pack_by_hash(hash), Ok(Some(_))))?;
+    // A check drops a damaged pack that has no payloads left. [`register_packs`] notices if it changes.
+    let is_known =
+        |hash: &_| Ok::<_, StoreError>(store.find_pack_by_hash(hash)?.is_some() || store.is_pack_damaged(hash)?);
+    let listing = list_packs(bucket, |hash| !matches!(is_known(hash), Ok(true)))?;
     let packs: Vec<_> = listing.packs.into_iter().filter(|pack| pack.size_bytes.is_some()).collect();
-    let mut skip_cause = listing.error.map(anyhow::Error::from);
+    let mut skip_causes = Vec::from_iter(listing.error.map(anyhow::Error::from));
     let marked_hashes: HashSet<_> = list_marked_packs(bucket)?.into_iter().collect();
     let prepare_pack = |pack: &ListedPack| {
         let (stored, entries) = read_entries(bucket, pack, marked_hashes.contains(&pack.hash))
@@ -51,7 +54,7 @@ pub fn adopt_packs(reader: &BucketReader, store: &Store) -> Result<()> {
                 }
                 Err(error) => {
                     reader.confirm_location()?;
-                    skip_cause = Some(error);
+                    skip_causes.push(error);
                 }
             }
             if entry_count >= MIN_BATCH_ENTRY_COUNT || done_count == packs.len() {
@@ -65,7 +68,7 @@ pub fn adopt_packs(reader: &BucketReader, store: &Store) -> Result<()> {
                 tracing::info!(remaining_count, remaining_s, "indexing the packs of the archive");
             }
         }
-        skip_cause.map_or(Ok(()), Err)
+        Ok(skip_causes)
     })
 }
 

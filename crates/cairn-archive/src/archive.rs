@@ -1,12 +1,15 @@
 //! One station's archive, and its connection to the object store. `tiering`, `verification` and `scrub` add its other
 //! methods, and `worker` schedules them.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use cairn_model::alias::AliasSet;
 use cairn_store::{ArchiveBinding, Outage, Store};
 use parking_lot::Mutex;
 
@@ -15,9 +18,15 @@ use crate::binding::{read_bindings, write_binding};
 use crate::bucket::{Bucket, BucketError};
 use crate::checked_contents::CheckedContents;
 use crate::claim::{ClaimError, Connection, Owner, connect_location, find_bound_claim};
-use crate::hidden_packs::OpenDirectory;
+use crate::hidden_packs::HiddenPacks;
+use crate::loss_declaration::{has_declaration, remove_declaration};
 use crate::manifests::{ManifestFile, read_newest_manifest, upload_manifest};
 use crate::reader::BucketReader;
+
+/// An outage voids receipts, so a connection that fails within this time is repeated first.
+const MAX_REPEATED_FAILURE_DURATION: Duration = Duration::from_secs(5);
+/// The worker's retries of this many failed adoptions take 51 s. Packs that fail the next one too count as damaged.
+const MAX_ADOPTION_FAILURE_COUNT: u32 = 8;
 
 #[derive(Clone, Debug)]
 pub struct ArchiveSettings {
@@ -41,8 +50,13 @@ pub struct Archive {
     /// Held by the one thread that frees local copies.
     pub(crate) release_lock: Mutex<()>,
     pub(crate) checked_contents: CheckedContents,
-    open_directory: Mutex<Option<OpenDirectory>>,
-    announced_outage: Mutex<Option<Outage>>,
+    pub(crate) hidden_packs: Mutex<HiddenPacks>,
+    /// With the second argument of [`Store::announce_outage`].
+    announced_outage: Mutex<(Option<Outage>, BTreeMap<u32, AliasSet>)>,
+    /// The consecutive adoptions that have skipped a pack.
+    adoption_failure_count: AtomicU32,
+    /// An operator has declared the packs lost that the next adoption skips.
+    accepts_skipped_packs: AtomicBool,
 }
 
 impl Archive {
@@ -50,8 +64,17 @@ impl Archive {
     pub fn new(store: Store, bucket: Bucket, settings: ArchiveSettings) -> Self {
         let reader = Arc::new(BucketReader::new(bucket));
         store.set_pack_reader(reader.clone());
-        let (release_lock, checked_contents, open_directory, announced_outage) = Default::default();
-        Self { store, reader, settings, release_lock, checked_contents, open_directory, announced_outage }
+        Self {
+            store,
+            reader,
+            release_lock: Mutex::default(),
+            checked_contents: CheckedContents::default(),
+            hidden_packs: Mutex::new(HiddenPacks::new(&settings.binding_directories)),
+            announced_outage: Mutex::default(),
+            adoption_failure_count: 0.into(),
+            accepts_skipped_packs: false.into(),
+            settings,
+        }
     }
 
     pub(crate) fn format_location(&self) -> String {
@@ -66,8 +89,7 @@ impl Archive {
             .or_else(|| read_bindings(&self.settings.binding_directories).into_iter().next()))
     }
 
-    fn bind_location(&self, claim_id: Option<String>) -> Result<()> {
-        let binding = ArchiveBinding { location: self.format_location(), claim_id };
+    fn bind_location(&self, binding: ArchiveBinding) -> Result<()> {
         let previous = self.store.read_archive_state()?.binding;
         if previous.as_ref() != Some(&binding) {
             if previous.is_some_and(|previous| previous.claim_id != binding.claim_id) {
@@ -80,15 +102,23 @@ impl Archive {
         Ok(())
     }
 
-    /// Claims or checks the location. If the archive works although its claim cannot be read, it returns that error.
+    /// Claims or checks the location. If the archive works although its claim cannot be read, or hidden packs cannot be
+    /// copied, it returns that error.
     pub fn connect_location(&self) -> Result<Option<String>> {
-        let result = self.open_connection();
-        self.reader.set_connection(result.as_ref().cloned().map_err(|error| format!("{error:#}")));
+        let (started_at, mut result) = (Instant::now(), self.open_connection());
+        if result.is_err() && !self.reader.is_location_failing() && started_at.elapsed() < MAX_REPEATED_FAILURE_DURATION
+        {
+            result = self.open_connection();
+        }
+        let connection = result.as_ref().map(|(connection, _)| connection.clone());
+        self.reader.set_connection(connection.map_err(|error| format!("{error:#}")));
         self.announce_outage()?;
-        Ok(result?.substitute.map(|substitute| substitute.claim_error))
+        let (connection, copy_error) = result?;
+        Ok(connection.substitute.map(|substitute| substitute.claim_error).or(copy_error))
     }
 
-    fn open_connection(&self) -> Result<Connection> {
+    /// Also returns the error of copying hidden packs.
+    fn open_connection(&self) -> Result<(Connection, Option<String>)> {
         let ArchiveSettings { owner, binding_directories, .. } = &self.settings;
         let bucket = match self.reader.bucket.pin_directory() {
             Err(BucketError::NotFound(_)) => self.reader.bucket.clone(),
@@ -101,13 +131,10 @@ impl Archive {
             }
             result => result?,
         };
-        let mut open_directory = self.open_directory.lock();
-        if let Some(previous) = open_directory.as_ref().filter(|previous| previous.claim_id != connection.claim_id) {
-            previous.copy_packs(&bucket, &self.store).map_err(|error| ClaimError::Outage(format!("{error:#}")))?;
-        }
-        *open_directory = OpenDirectory::new(&bucket, &connection.claim_id, binding_directories)?;
-        self.bind_location(Some(connection.claim_id.clone()))?;
-        Ok(connection)
+        let copy_error = self.hidden_packs.lock().follow_location(&bucket, &connection.claim_id, &self.store)?;
+        let claim_id = Some(connection.claim_id.clone());
+        self.bind_location(ArchiveBinding { location: self.format_location(), claim_id })?;
+        Ok((connection, copy_error))
     }
 
     /// Notices an outage and its end while the thread that calls [`Self::connect_location`] has been busy for `interval`.
@@ -119,10 +146,13 @@ impl Archive {
 
     /// Tells the store's listener which payloads cannot be read, if that has changed.
     pub(crate) fn announce_outage(&self) -> Result<()> {
-        let mut announced_outage = self.announced_outage.lock();
+        let (announced_outage, aliases_by_pack) = &mut *self.announced_outage.lock();
+        if *announced_outage == Some(Outage::AllPacks) && !self.reader.is_location_failing() {
+            self.mark_absent_packs()?;
+        }
         let outage = self.store.find_outage(self.reader.is_location_failing())?;
         if announced_outage.as_ref() != Some(&outage) {
-            self.store.announce_outage(&outage)?;
+            self.store.announce_outage(&outage, aliases_by_pack)?;
             *announced_outage = Some(outage);
         }
         Ok(())
@@ -138,14 +168,39 @@ impl Archive {
     }
 
     /// Indexes the packs that the store lacks, unless it has done so before. The state machine knows of their payloads
-    /// only once the store has been opened again. It fails if it had to skip a pack, after indexing the others.
+    /// only once the store has been opened again. It fails if it had to skip a pack, after indexing the others, unless
+    /// that pack counts as lost. The listings then go on trying it.
     pub fn synchronize_index(&self) -> Result<()> {
         if self.store.read_archive_state()?.is_synchronized {
             return Ok(());
         }
-        adopt_packs(&self.reader, &self.store)?;
+        let mut skip_causes = adopt_packs(&self.reader, &self.store)?;
         self.reader.confirm_location()?;
-        Ok(self.store.set_archive_synchronized(true)?)
+        let is_declared = self.accepts_skipped_packs.load(Ordering::Relaxed);
+        if !skip_causes.is_empty() && !is_declared && !self.count_adoption_failure(&skip_causes)? {
+            return Err(skip_causes.remove(0));
+        }
+        skip_causes.iter().for_each(|cause| tracing::error!("a pack counts as lost: {cause:#}"));
+        self.store.set_archive_synchronized(true)?;
+        self.adoption_failure_count.store(0, Ordering::Relaxed);
+        if self.accepts_skipped_packs.swap(false, Ordering::Relaxed) {
+            remove_declaration(&self.settings.binding_directories);
+        }
+        Ok(())
+    }
+
+    /// Returns whether the skipped packs count as damaged, by the rule that [`crate::verification`] has for indexed ones.
+    fn count_adoption_failure(&self, skip_causes: &[anyhow::Error]) -> Result<bool> {
+        Ok(self.adoption_failure_count.fetch_add(1, Ordering::Relaxed) >= MAX_ADOPTION_FAILURE_COUNT
+            && skip_causes.iter().all(|cause| matches!(cause.downcast_ref(), Some(BucketError::Failed(_))))
+            && self.store.find_last_pack()?.is_some()
+            && self.can_read_other_pack(0)?)
+    }
+
+    /// Returns whether the location may have packs that the index lacks, and that no operator has declared lost.
+    pub fn has_unindexed_packs(&self) -> Result<bool> {
+        Ok(!self.store.read_archive_state()?.is_synchronized
+            && self.read_binding()?.is_none_or(|binding| binding.claim_id.is_some()))
     }
 
     /// Connects and synchronizes for a node's start, and returns the newest archived manifest. The only error is a new
@@ -155,6 +210,9 @@ impl Archive {
         let is_known = self.read_binding()?.is_some_and(|binding| binding.location == location);
         let log_error =
             |error: anyhow::Error| tracing::warn!(location, "starting despite the archive's error: {error:#}");
+        if has_declaration(&self.settings.binding_directories) {
+            self.declare_loss().map(drop).unwrap_or_else(log_error);
+        }
         if let Err(error) = self.connect_location() {
             if !is_known && matches!(error.downcast_ref(), Some(ClaimError::Misconfigured(_))) {
                 return Err(error).with_context(|| format!("archive {location} cannot be used"));
@@ -181,7 +239,7 @@ impl Archive {
     }
 
     /// Ends an outage by treating what cannot be read as lost: every pack if the location does not work, and otherwise
-    /// those whose last check failed. It deletes no object. Returns the number of removed payloads.
+    /// those whose last check failed or that the next adoption skips. It deletes no object. Returns the number of removed payloads.
     pub fn declare_loss(&self) -> Result<u64> {
         let is_location_lost = match self.connect_location() {
             Ok(_) => false,
@@ -197,7 +255,13 @@ impl Archive {
             }
         }
         if is_location_lost {
-            self.bind_location(None)?;
+            let location = self.read_binding()?.map_or_else(|| self.format_location(), |binding| binding.location);
+            self.bind_location(ArchiveBinding { location, claim_id: None })?;
+        }
+        if is_location_lost || self.store.read_archive_state()?.is_synchronized {
+            remove_declaration(&self.settings.binding_directories);
+        } else {
+            self.accepts_skipped_packs.store(true, Ordering::Relaxed);
         }
         self.checked_contents.record_loss();
         self.announce_outage()?;

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::binding::read_bindings;
 use crate::bucket::{Bucket, BucketError};
 use crate::location::Location;
+use crate::loss_declaration::has_declaration;
 use crate::objects::{PACK_DIRECTORY, format_pack_name, parse_pack_name};
 
 /// Bounds the requests of one search for a readable pack.
@@ -209,7 +210,8 @@ pub fn check_location(
     {
         return Ok(());
     }
-    let expected_id = binding.filter(|_| state.packed_count > 0).and_then(|binding| binding.claim_id.as_ref());
+    let needs_packs = state.packed_count > 0 && !has_declaration(binding_directories);
+    let expected_id = binding.filter(|_| needs_packs).and_then(|binding| binding.claim_id.as_ref());
     let is_own_archive = match (read_claim(bucket)?, expected_id) {
         (Some(claim), id) => check_claim(&claim, owner).map(|()| id.is_none_or(|id| *id == claim.id))?,
         (None, Some(_)) => count_packs(bucket, 1)? > 0,

@@ -15,6 +15,7 @@ mod directory;
 pub mod geoparquet;
 mod hidden_packs;
 mod location;
+mod loss_declaration;
 mod manifests;
 mod objects;
 mod pack_index;

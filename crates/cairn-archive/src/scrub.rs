@@ -4,6 +4,7 @@
 //! 2. At `scrub_bytes_per_day`: the least recently verified.
 //! 3. One a second, in turn: a **probe** that the pack and its index exist, which reads no bytes.
 
+use std::collections::HashSet;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -11,7 +12,8 @@ use anyhow::Result;
 use cairn_model::Timestamp;
 
 use crate::archive::Archive;
-use crate::objects::{format_index_name, format_pack_name};
+use crate::bucket::BucketError;
+use crate::objects::{PACK_DIRECTORY, format_index_name, format_pack_name, parse_pack_name};
 use crate::verification::{MAX_RETRY_DELAY_MS, PackCondition, read_clock_ms};
 
 const CHECK_THREAD_COUNT: u32 = 4;
@@ -20,7 +22,7 @@ const PERIOD_SHARE: f64 = 0.9;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Expiry rules delete the oldest pack first, so it gets one probe in this many.
 const OLDEST_PROBE_INTERVAL: u32 = 60;
-/// Between two cycles of the scrub or of the probes, so that a small archive is not read over and over.
+/// Between two cycles of the scrub, so that a small archive is not read over and over.
 const CYCLE_PAUSE: Duration = Duration::from_secs(1800);
 const DAY: Duration = Duration::from_secs(86_400);
 
@@ -57,7 +59,7 @@ impl Archive {
             }
             let number = self.probe_packs_after(schedule.probed_number)?;
             schedule.probed_number = number.unwrap_or(0);
-            schedule.probe_at = Instant::now() + if number.is_some() { PROBE_INTERVAL } else { CYCLE_PAUSE };
+            schedule.probe_at = Instant::now() + PROBE_INTERVAL;
         }
         Ok(has_progress)
     }
@@ -78,6 +80,36 @@ impl Archive {
                 Ok(has_progress || condition != PackCondition::Unreadable)
             })
         })
+    }
+
+    /// Lists the location, and counts each indexed pack that it lacks as unreadable until its check, which is due at once.
+    /// A location may return from an outage without some packs, as a replica that lags does.
+    pub(crate) fn mark_absent_packs(&self) -> Result<()> {
+        let (bucket, mut listed_numbers) = (&self.reader.bucket, HashSet::new());
+        let result = bucket.visit_objects(PACK_DIRECTORY, |object| {
+            let pack =
+                parse_pack_name(object.location.as_ref()).and_then(|it| self.store.find_pack_by_hash(&it).ok()?);
+            listed_numbers.extend(pack.filter(|pack| pack.stored.size_bytes == object.size).map(|pack| pack.number));
+            true
+        });
+        // After a listing that is refused or incomplete, each remaining pack takes a request of its own.
+        if !matches!(result, Err(BucketError::Refused(_))) {
+            BucketError::extract_incomplete(result)?;
+        }
+        let mut number = 0;
+        while let Some(pack) = self.store.find_pack_after(number)? {
+            anyhow::ensure!(!bucket.is_cancelled(), "the node is stopping");
+            let name = format_pack_name(&pack.stored.hash);
+            number = pack.number;
+            if pack.failure_count == 0
+                && !listed_numbers.contains(&number)
+                && bucket.read_size(&name) != Ok(pack.stored.size_bytes)
+            {
+                self.reader.confirm_location()?;
+                self.store.record_failed_check(number, format!("{name}: it is absent or short"), read_clock_ms())?;
+            }
+        }
+        Ok(())
     }
 
     /// Probes the packs after `number` until one is not damaged, and returns its number; `None` if there is none.

@@ -75,6 +75,9 @@ impl Archive {
         let condition = match result {
             Ok(entries) => {
                 let condition = if entries.is_some() { PackCondition::Intact } else { PackCondition::Damaged };
+                if condition == PackCondition::Intact {
+                    self.hidden_packs.lock().link_pack(&pack.stored.hash);
+                }
                 self.store.record_verification(pack.number, read_clock_ms(), entries)?;
                 condition
             }
@@ -176,7 +179,7 @@ impl Archive {
 
     /// Returns whether a whole pack other than `number` can be read, or there is no other. A cache or a network can
     /// pass the small claim while every pack fails.
-    fn can_read_other_pack(&self, number: u32) -> Result<bool> {
+    pub(crate) fn can_read_other_pack(&self, number: u32) -> Result<bool> {
         let last_number = self.store.find_last_pack()?.map_or(1, |pack| pack.number);
         let random_numbers = (2..MAX_SAMPLED_PACK_COUNT).map(|_| rand::random_range(0..last_number));
         let mut has_other_pack = false;

@@ -14,6 +14,7 @@ use cairn_store::Planning;
 use parking_lot::Mutex;
 
 use crate::archive::{Archive, ArchiveSettings};
+use crate::loss_declaration::write_declaration;
 use crate::manifests::ManifestFile;
 use crate::scrub::ScrubSchedule;
 
@@ -81,8 +82,9 @@ impl ArchiveControl {
         self.errors.lock().values().next().cloned()
     }
 
-    /// Schedules [`Archive::declare_loss`].
+    /// Schedules [`Archive::declare_loss`], durably. It waits for the local disk.
     pub fn declare_loss(&self) {
+        write_declaration(&self.settings.binding_directories);
         self.is_loss_declared.store(true, Ordering::Relaxed);
     }
 }
@@ -155,6 +157,10 @@ struct Uploader {
     manifest: Option<ManifestFile>,
     /// When a remainder that fills no pack was first seen.
     remainder_seen_at: Option<Instant>,
+    /// The last announced result of [`Archive::has_unindexed_packs`].
+    has_unindexed_packs: Option<bool>,
+    /// The state machine knows of the adopted packs only after the restart.
+    is_restart_requested: bool,
 }
 
 impl Uploader {
@@ -169,6 +175,15 @@ impl Uploader {
             release_timer: TaskTimer::new(Task::Release, Duration::ZERO, MAX_RETRY_DELAY),
             manifest: None,
             remainder_seen_at: None,
+            has_unindexed_packs: None,
+            is_restart_requested: false,
+        }
+    }
+
+    fn announce_unindexed_packs(&mut self, archive: &Archive) {
+        let has_unindexed_packs = self.is_restart_requested || archive.has_unindexed_packs().unwrap_or(true);
+        if self.has_unindexed_packs.replace(has_unindexed_packs) != Some(has_unindexed_packs) {
+            archive.store.announce_unindexed_packs(has_unindexed_packs);
         }
     }
 
@@ -177,6 +192,7 @@ impl Uploader {
         if shared.control.is_loss_declared.swap(false, Ordering::Relaxed) {
             shared.record_result(Task::LossDeclaration, shared.archive.declare_loss());
             self.connection_timer.due_at = Instant::now();
+            self.adoption_timer.due_at = Instant::now();
         }
         if shared.archive.reader.take_failed_confirmation() && !self.connection_timer.is_failing() {
             self.connection_timer.due_at = Instant::now();
@@ -184,12 +200,18 @@ impl Uploader {
         if let Some(claim_error) = shared.run_if_due(&mut self.connection_timer, Archive::connect_location) {
             shared.record_result(Task::Claim, claim_error.map_or(Ok(()), |error| Err(anyhow!(error))));
         }
+        self.announce_unindexed_packs(&shared.archive);
         if self.connection_timer.is_failing() {
             self.adoption_timer.due_at = Instant::now();
             self.manifest_read_timer.due_at = Instant::now();
             return false;
         }
-        shared.run_if_due(&mut self.adoption_timer, |archive| synchronize_index(archive, &self.callbacks));
+        let request_restart = || {
+            self.is_restart_requested = true;
+            (self.callbacks.request_restart)();
+        };
+        shared.run_if_due(&mut self.adoption_timer, |archive| synchronize_index(archive, request_restart));
+        self.announce_unindexed_packs(&shared.archive);
         if let Some(manifest) = (self.callbacks.poll_manifest)().filter(|new| self.manifest.as_ref() != Some(new)) {
             self.manifest = Some(manifest);
             self.manifest_timer.due_at = Instant::now();
@@ -243,7 +265,7 @@ impl Lister {
 }
 
 /// Restarts the node if that indexes packs, also if it then fails.
-fn synchronize_index(archive: &Archive, callbacks: &NodeCallbacks) -> Result<()> {
+fn synchronize_index(archive: &Archive, request_restart: impl FnOnce()) -> Result<()> {
     if archive.store.read_archive_state()?.is_synchronized {
         return Ok(());
     }
@@ -251,7 +273,7 @@ fn synchronize_index(archive: &Archive, callbacks: &NodeCallbacks) -> Result<()>
     let previous_number = find_last_number()?;
     let result = archive.synchronize_index();
     if find_last_number()? > previous_number {
-        (callbacks.request_restart)();
+        request_restart();
     }
     result
 }
@@ -272,6 +294,7 @@ impl ArchiveWorker {
         });
         let mut worker = Self { shared: Arc::new(Shared { archive, control }), threads: Vec::new() };
         let mut uploader = Uploader::new(callbacks);
+        uploader.announce_unindexed_packs(&worker.shared.archive);
         worker.spawn_thread("cairn-archive", move |shared| uploader.run_step(shared))?;
         let (mut timer, mut schedule) =
             (TaskTimer::new(Task::Scrub, Duration::ZERO, MAX_RETRY_DELAY), ScrubSchedule::new());

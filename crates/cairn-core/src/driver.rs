@@ -175,6 +175,11 @@ pub enum Event {
     /// A station's object store has failed or recovered. Its receipts do not count for the payloads that it cannot read.
     /// After a start, the driver reports an outage before any link or tick.
     ReadabilityChanged(cairn_model::storage::Unreadable),
+    /// Whether a station's object store may have payloads that its inventory lacks, as on a new disk during an outage. It
+    /// catches up meanwhile. The driver of a station with an object store reports this before any link or tick.
+    UnindexedPacksChanged {
+        has_unindexed_packs: bool,
+    },
     /// Payloads may now use this many bytes, because the file system has less room than the quota, or has regained it.
     CapacityChanged {
         capacity_bytes: u64,

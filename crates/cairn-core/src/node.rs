@@ -121,6 +121,9 @@ impl Node {
                 InventoryChange::VerificationChanged { aliases: &aliases, is_verified },
             ),
             Event::ReadabilityChanged(unreadable) => role.set_unreadable(services, &unreadable),
+            Event::UnindexedPacksChanged { has_unindexed_packs } => {
+                role.set_unindexed_packs(services, has_unindexed_packs)
+            }
             Event::Committed { is_durable } => storage::finish_commit(services, role, is_durable),
             Event::DeletionsDeferred { aliases } => services.persistence.defer_deletions(&aliases),
             Event::DeletionsDue { aliases } => storage::resume_deletions(services, &aliases),

@@ -157,6 +157,9 @@ pub trait RoleHandler: Send {
     /// See [`crate::driver::Event::ReadabilityChanged`].
     fn set_unreadable(&mut self, _: &mut Services, _: &cairn_model::storage::Unreadable) {}
 
+    /// See [`crate::driver::Event::UnindexedPacksChanged`].
+    fn set_unindexed_packs(&mut self, _: &mut Services, _has_unindexed_packs: bool) {}
+
     fn handle_record_change(&mut self, services: &mut Services, change: RecordChange);
 
     /// Called after a new manifest has taken effect. `has_new_values`: it changes the value of observations, so the

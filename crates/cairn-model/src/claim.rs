@@ -168,9 +168,19 @@ pub struct ArchiveSummary {
     /// The author holds at least this many observations. A reader that knows of fewer still lacks some of its receipts.
     #[prost(uint64, tag = "4")]
     pub min_item_count: u64,
-    /// The author's earlier receipts may be void, and it has yet to sign what it holds. Release 0.3.0 leaves this out.
+    /// The author's earlier receipts may be void, and it has yet to sign what it holds, or to index its packs. Release
+    /// 0.3.0 leaves out this field and the following ones.
     #[prost(bool, tag = "5")]
     pub is_signing_anew: bool,
+    /// The author holds payloads that no receipt of it lists, because it could not read them or had not verified them.
+    #[prost(bool, tag = "6")]
+    pub has_unsigned_items: bool,
+    /// The stations that have receipted all of those, on the disks that `peers` names.
+    #[prost(uint32, repeated, tag = "7")]
+    pub unsigned_holders: Vec<u32>,
+    /// The author cannot read payloads that its incarnations record does not name, of any stream.
+    #[prost(bool, tag = "8")]
+    pub has_unnamed_outage: bool,
 }
 
 /// What the author of an [`ArchiveSummary`] knows of another station.

@@ -59,6 +59,7 @@ pub(crate) trait ArchiveHandle: Send + Sync {
     fn get_error(&self) -> Option<String>;
     fn get_local_share(&self) -> f64;
     fn get_scrub_period(&self) -> Duration;
+    /// Unlike the other calls, it waits for the local disk.
     fn declare_loss(&self);
 }
 

@@ -242,6 +242,9 @@ fn build_store_listener(reporter: Reporter, restart_request: Arc<Notify>) -> imp
             reporter.report_event(Event::Stored { item, range, is_complete: true, class, sender: None });
         }
         Notice::ReadabilityChanged(unreadable) => reporter.report_event(Event::ReadabilityChanged(unreadable)),
+        Notice::UnindexedPacksChanged { has_unindexed_packs } => {
+            reporter.report_event(Event::UnindexedPacksChanged { has_unindexed_packs });
+        }
         Notice::IndexDamaged => restart_request.notify_one(),
     }
 }

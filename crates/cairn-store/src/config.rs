@@ -101,6 +101,8 @@ pub enum Notice {
     Restored { item: Arc<Item>, class: StorageClass },
     /// Replaces the previous notice of this kind. Payloads that are stored after it are readable.
     ReadabilityChanged(Unreadable),
+    /// Whether the object store may have packs whose payloads the state machine has not heard of.
+    UnindexedPacksChanged { has_unindexed_packs: bool },
     /// Every write fails from now on. The driver restarts the node, and opening the store rebuilds the index.
     IndexDamaged,
 }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use cairn_model::envelope::Envelope;
 use cairn_model::storage::StorageClass;
 
+use crate::directory::read_segment_count;
 use crate::error::{Result, ignore_not_found};
 use crate::identity::Identity;
 use crate::index::file::IndexFile;
@@ -14,7 +15,7 @@ use crate::payload_store::PayloadStore;
 use crate::quarantine::{Quarantine, QuarantineReader};
 use crate::record::{RecordHead, Records};
 use crate::recovery::{is_zero, merge_ranges};
-use crate::segments::SEGMENT_DIRECTORY;
+use crate::segments::{SEGMENT_BYTES, SEGMENT_DIRECTORY};
 
 const READ_BLOCK_BYTES: u64 = 64 << 10;
 
@@ -99,7 +100,14 @@ impl Extraction {
         let unreadable =
             merge_ranges(unreadable).into_iter().map(|range| format!("addresses {range:?} are unreadable"));
         let unclaimed = unclaimed.into_iter().map(|address| format!("the bytes at address {address} are in no record"));
-        Ok(unreadable.chain(unclaimed).map(Extracted::Unidentified).all(visit))
+        let mut missing = Vec::new();
+        let segment_count = read_segment_count(&self.directory).max(addresses.end.div_ceil(SEGMENT_BYTES));
+        for segment in (0..segment_count).filter(|_| !has_index) {
+            if records.segments.read_file_length(segment)? == 0 {
+                missing.push(format!("the file of segment {segment} is missing or empty"));
+            }
+        }
+        Ok(unreadable.chain(unclaimed).chain(missing).map(Extracted::Unidentified).all(visit))
     }
 
     fn find_nonzero_block(&self, mut addresses: Range<u64>) -> Result<Option<u64>> {

@@ -192,6 +192,11 @@ impl Store {
     }
 
     pub fn bind_archive(&self, binding: ArchiveBinding) -> Result<()> {
+        // The new location may have intact copies of the dropped packs.
+        self.execute_statement(
+            "DELETE FROM damaged_packs WHERE hash NOT IN (SELECT hash FROM packs WHERE hash NOT NULL)",
+            (),
+        )?;
         self.execute_statement(
             "UPDATE archive_state SET location = ?, claim_id = ?",
             (binding.location, binding.claim_id),

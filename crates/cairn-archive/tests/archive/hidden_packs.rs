@@ -9,7 +9,6 @@ use crate::fixture::*;
 use crate::support::*;
 
 #[test]
-#[should_panic(expected = "the packs beneath the mount are lost")]
 fn a_station_that_is_stopped_during_the_mount_keeps_the_payloads_that_it_hides() {
     let (root, disk) = (tempfile::tempdir().unwrap(), Disk::new(STATION));
     let [mount_point, volume, hidden] = ["archive", "volume", "hidden"].map(|name| root.path().join(name));
@@ -29,4 +28,46 @@ fn a_station_that_is_stopped_during_the_mount_keeps_the_payloads_that_it_hides()
     station.check_samples(0..3);
     let unreadable = (3..5).filter(|sequence| check_sample(&station.store, &create_sample(*sequence)).is_err());
     assert_eq!(Vec::from_iter(unreadable), [0; 0], "the packs beneath the mount are lost");
+}
+
+#[test]
+fn a_start_frees_the_space_of_a_pack_that_was_deleted_from_the_archive() {
+    let (root, disk) = (tempfile::tempdir().unwrap(), Disk::new(STATION));
+    let [location, bundle] = ["archive", "bundle"].map(|name| root.path().join(name));
+    [&location, &bundle].into_iter().for_each(|path| fs::create_dir(path).unwrap());
+    let settings = ArchiveSettings { binding_directories: vec![bundle.clone()], ..create_settings("north") };
+    let names = connect_with_settings(&disk, &location, settings.clone()).unwrap().pack_separately(1..3);
+    let (path, initial_bytes) = (location.join(names[0].as_ref()), measure_disk_bytes(&bundle));
+    let deleted_bytes = measure_disk_bytes(&path);
+    fs::remove_file(path).unwrap();
+    connect_with_settings(&disk, &location, settings).unwrap();
+    assert_eq!(measure_disk_bytes(&bundle), initial_bytes - deleted_bytes);
+}
+
+#[test]
+fn an_unreadable_hidden_pack_blocks_neither_the_archive_nor_the_other_hidden_packs() {
+    let (root, disk) = (tempfile::tempdir().unwrap(), Disk::new(STATION));
+    let [mount_point, volume, hidden] = ["archive", "volume", "hidden"].map(|name| root.path().join(name));
+    [&mount_point, &volume].into_iter().for_each(|path| fs::create_dir(path).unwrap());
+    connect_directory(&Disk::new(STATION), &volume, "north").unwrap().pack_separately(0..3);
+    // The last directory, which takes the links, does not exist.
+    let binding_directories = vec![root.path().into(), "/dev/null/bundle".into()];
+    let settings = ArchiveSettings { binding_directories, ..create_settings("north") };
+    let station = connect_with_settings(&disk, &mount_point, settings).unwrap();
+    let names = station.pack_separately(3..5);
+    fs::rename(&mount_point, &hidden).unwrap();
+    fs::rename(&volume, &mount_point).unwrap();
+    let (path, moved_path) = (hidden.join(names[0].as_ref()), root.path().join("moved"));
+    fs::rename(&path, &moved_path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+
+    let error = station.archive.connect_location().unwrap().expect("the error of the hidden pack");
+    assert!(error.contains(names[0].as_ref()), "{error}");
+    station.archive.synchronize_index().unwrap();
+    station.verify_packs().unwrap();
+    station.check_samples([0, 1, 2, 4]);
+    fs::rename(&moved_path, &path).unwrap();
+    assert_eq!(station.archive.connect_location().unwrap(), None);
+    station.verify_packs().unwrap();
+    station.check_samples(0..5);
 }

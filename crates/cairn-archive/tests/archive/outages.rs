@@ -1,9 +1,12 @@
 //! Objects that cannot be read or written, and which of those failures are losses.
 
-use cairn_archive::{ArchiveSettings, ManifestFile};
+use cairn_archive::{ArchiveSettings, ArchiveWorker, ManifestFile, NodeCallbacks};
+use cairn_model::storage::Unreadable;
+use cairn_store::Notice;
 use object_store::path::Path;
 
-use crate::faulty_objects::Fault;
+use crate::claims::connect_with_settings;
+use crate::faulty_objects::{Fault, FaultyObjects};
 use crate::fixture::*;
 use crate::support::*;
 
@@ -145,4 +148,136 @@ fn a_start_gets_the_newest_intact_manifest() {
     assert_eq!(archive.connect_at_start().unwrap(), Some(old));
     archive.upload_manifest(&new).unwrap();
     assert_eq!(archive.connect_at_start().unwrap(), Some(new));
+}
+
+fn list_announcements(disk: &Disk) -> Vec<Unreadable> {
+    let get_unreadable = |notice| if let Notice::ReadabilityChanged(it) = notice { Some(it) } else { None };
+    disk.notices.try_iter().filter_map(get_unreadable).collect()
+}
+
+#[test]
+fn one_failed_attempt_to_connect_is_no_outage() {
+    let (disk, objects) = (Disk::new(STATION), create_objects());
+    let station = Station::open(&disk, &objects);
+    station.pack_separately(0..2);
+    list_announcements(&disk);
+    // One attempt reads the claim, and then lists the packs.
+    let mut faults = [Fault::RequestLost; 2].into_iter();
+    objects.set_faults(move || faults.next().unwrap_or(Fault::None));
+    station.archive.connect_location().unwrap();
+    assert_eq!(list_announcements(&disk), []);
+    objects.set_faults(|| Fault::RequestLost);
+    station.archive.connect_location().unwrap_err();
+    assert_eq!(list_announcements(&disk), [Unreadable::AllExcept(create_set([]))]);
+}
+
+#[test]
+fn any_number_of_refused_packs_hides_neither_readable_ones_nor_a_later_outage() {
+    let (disk, objects) = (Disk::new(STATION), create_objects());
+    let station = Station::open(&disk, &objects);
+    let names = station.pack_separately(0..68);
+    objects.read_errors.lock().extend(names[..66].iter().map(|name| (name.clone(), REFUSALS[0])));
+    station.verify_packs().unwrap();
+    assert_eq!(list_announcements(&disk).pop(), Some(Unreadable::Only(create_set(0..66))));
+    objects.set_faults(|| Fault::RequestLost);
+    station.archive.connect_location().unwrap_err();
+    assert_eq!(list_announcements(&disk), [Unreadable::AllExcept(create_set([]))]);
+}
+
+/// Returns a station on a new disk, whose archive has samples 0 to 2, and fails to read sample 0 with `error`.
+fn open_with_unreadable_pack(disk: &Disk, error: &'static str) -> (Station, std::sync::Arc<FaultyObjects>, Vec<Path>) {
+    let objects = create_objects();
+    let old_disk = Disk::new(STATION);
+    let station = Station::open(&old_disk, &objects);
+    let mut names = station.pack_separately([0]);
+    let unreadable_names = [names.clone(), list_names(&objects.inner, ".parquet")].concat();
+    names.extend(station.pack_separately(1..3));
+    objects.read_errors.lock().extend(unreadable_names.into_iter().map(|name| (name, error)));
+    (Station::open_unconnected(disk, &objects, create_settings("station")), objects, names)
+}
+
+#[test]
+fn a_repeated_adoption_does_not_index_a_damaged_pack_again() {
+    let disk = Disk::new(STATION);
+    let (station, objects, names) = open_with_unreadable_pack(&disk, REFUSALS[0]);
+    edit_object(&objects.inner, &names[1], |bytes| *bytes.last_mut().unwrap() ^= 1);
+    station.connect_archive().unwrap_err();
+    station.verify_packs().unwrap();
+    // The worker restarts the node whenever this number grows.
+    let find_last_number = || station.store.find_last_pack().unwrap().unwrap().number;
+    let expected = find_last_number();
+    station.connect_archive().unwrap_err();
+    assert_eq!(find_last_number(), expected);
+}
+
+#[test]
+fn a_pack_that_cannot_be_indexed_stays_unindexed_until_it_counts_as_lost() {
+    for error in [IO_ERROR, REFUSALS[0]] {
+        let disk = Disk::new(STATION);
+        let (station, ..) = open_with_unreadable_pack(&disk, error);
+        station.connect_archive().unwrap_err();
+        assert!(station.archive.has_unindexed_packs().unwrap());
+        (0..10).for_each(|_| drop(station.connect_archive()));
+        assert_eq!(station.archive.has_unindexed_packs().unwrap(), error != IO_ERROR);
+        station.archive.declare_loss().unwrap();
+        station.connect_archive().unwrap();
+        assert!(!station.archive.has_unindexed_packs().unwrap());
+    }
+}
+
+#[test]
+fn a_location_that_was_never_listed_has_unindexed_packs_until_its_loss_is_declared() {
+    let (disk, objects) = (Disk::new(STATION), create_objects());
+    objects.set_faults(|| Fault::RequestLost);
+    let archive = Station::open_unconnected(&disk, &objects, create_settings("station")).archive;
+    archive.connect_at_start().unwrap();
+    assert!(archive.has_unindexed_packs().unwrap());
+    archive.declare_loss().unwrap();
+    assert!(!archive.has_unindexed_packs().unwrap());
+}
+
+#[test]
+fn a_declared_loss_outlasts_a_stop_that_precedes_its_effect() {
+    let (root, disk) = (tempfile::tempdir().unwrap(), Disk::new(STATION));
+    let [old, new] = ["old", "new"].map(|name| root.path().join(name));
+    [&old, &new].into_iter().for_each(|path| std::fs::create_dir(path).unwrap());
+    let settings = ArchiveSettings { binding_directories: vec![disk.path().into()], ..create_settings("north") };
+    let station = connect_with_settings(&disk, &old, settings.clone()).unwrap();
+    station.pack_separately(0..2);
+    std::fs::remove_dir_all(&old).unwrap();
+    let callbacks = NodeCallbacks {
+        request_restart: Box::new(|| ()),
+        poll_manifest: Box::new(|| None),
+        publish_manifest: Box::new(drop),
+    };
+    let control = ArchiveWorker::spawn(station.archive, callbacks).unwrap().get_control();
+    control.declare_loss();
+    drop(station.store);
+    let station = connect_with_settings(&disk, &new, settings.clone()).unwrap();
+    assert_eq!(list_corrupted(&disk), [0, 1]);
+
+    // It does not apply to the next outage.
+    station.pack_separately([2]);
+    drop(station);
+    std::fs::remove_dir_all(&new).unwrap();
+    assert_eq!(
+        connect_with_settings(&disk, &new, settings).unwrap().store.read_archive_state().unwrap().packed_count,
+        1
+    );
+}
+
+#[test]
+fn a_pack_that_is_gone_after_an_outage_is_never_announced_as_readable() {
+    let (disk, objects) = (Disk::new(STATION), create_objects());
+    let station = Station::open(&disk, &objects);
+    let names = station.pack_separately(0..3);
+    objects.set_faults(|| Fault::RequestLost);
+    station.archive.connect_location().unwrap_err();
+    delete_object(&objects.inner, &names[1]);
+    objects.set_faults(|| Fault::None);
+    list_announcements(&disk);
+    station.archive.connect_location().unwrap();
+    assert_eq!(list_announcements(&disk), [Unreadable::Only(create_set([1]))]);
+    station.archive.check_due_packs().unwrap();
+    assert_eq!(list_corrupted(&disk), [1]);
 }

@@ -85,7 +85,8 @@ pub fn list_received_health(services: &Services) -> Vec<ReceivedHealth> {
 pub fn compute_archive_progress(services: &mut Services, role: &dyn RoleHandler, item_count: u64) -> ArchiveProgress {
     let unreplicated = services.ledger.filter_unreplicated(services.inventory.held());
     let unsaved = services.ledger.filter_unsaved(services.inventory.held());
-    let unsaved_count = unsaved.len() + role.get_archive().map_or(0, Archive::count_unsaved_retired_items);
+    let count_retired = |archive: &Archive| archive.count_unsaved_retired_items(&services.create_archive_view());
+    let unsaved_count = unsaved.len() + role.get_archive().map_or(0, count_retired);
     ArchiveProgress {
         saved_count: item_count - unsaved_count,
         unsaved_count,

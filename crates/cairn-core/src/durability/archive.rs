@@ -149,6 +149,11 @@ pub struct Archive {
     /// Held payloads that the store has indexed from packs, and not yet read back.
     unverified: AliasSet,
     unreadable: Unreadable,
+    /// Held payloads that were unverified or unreadable, and have had no receipt of this station since.
+    unsigned: AliasSet,
+    has_unindexed_packs: bool,
+    /// The stations with [`ArchiveSummary::has_unnamed_outage`].
+    failing_stations: BTreeSet<NodeId>,
     /// Streams whose receipts are compared with the inventory as soon as they are live.
     unchecked_streams: Vec<StreamId>,
     /// The read of retired streams in progress.
@@ -193,6 +198,9 @@ impl Archive {
             unannounced_losses: AliasSet::new(),
             unverified: AliasSet::new(),
             unreadable: Unreadable::default(),
+            unsigned: AliasSet::new(),
+            has_unindexed_packs: false,
+            failing_stations: BTreeSet::new(),
             unchecked_streams: live_streams,
             lookup: None,
             is_lookup_failing: false,
@@ -235,7 +243,10 @@ impl Archive {
     }
 
     pub fn is_catching_up(&self) -> bool {
-        self.completeness.is_catching_up() || self.missing.has_awaited() || !self.unannounced_losses.is_empty()
+        self.completeness.is_catching_up()
+            || self.missing.has_awaited()
+            || !self.unannounced_losses.is_empty()
+            || self.has_unindexed_packs
     }
 
     pub fn has_compared_with_peer(&self) -> bool {
@@ -247,9 +258,18 @@ impl Archive {
         self.streams.count_retired_items()
     }
 
-    /// Returns the number of observations in retired streams if no other station holds those streams, and otherwise 0.
-    pub fn count_unsaved_retired_items(&self) -> u64 {
-        if self.restoration.iter_complete_stations().next().is_none() { self.count_retired_items() } else { 0 }
+    /// Returns the other stations that hold every retired stream, and report no outage that could affect any.
+    fn iter_retired_holders(&self) -> impl Iterator<Item = NodeId> {
+        self.restoration.iter_complete_stations().filter(|station| !self.failing_stations.contains(station))
+    }
+
+    /// Returns the number of observations in retired streams that fewer than two stations can read.
+    pub fn count_unsaved_retired_items(&self, view: &ArchiveView) -> u64 {
+        match self.iter_retired_holders().collect::<Vec<_>>()[..] {
+            [] => self.count_retired_items(),
+            [holder] => self.count_unreadable_retired_items(view, holder),
+            _ => 0,
+        }
     }
 
     /// Returns the stations that hold `alias`, which the row of a retired stream lists. `None`: the stream is live again.
@@ -260,8 +280,8 @@ impl Archive {
         // A station's record announces a loss before its new receipt revives the stream.
         let is_holder =
             |station: &NodeId| !view.ledger.get_incarnations(*station).is_some_and(|it| may_have_lost(it, alias));
-        let mut stations: Vec<_> = self.restoration.iter_complete_stations().filter(is_holder).collect();
-        stations.push(view.context.id());
+        let mut stations: Vec<_> = self.iter_retired_holders().filter(is_holder).collect();
+        stations.extend(self.is_readable(alias).then_some(view.context.id()));
         stations.sort_unstable();
         Some(stations)
     }
@@ -300,6 +320,7 @@ impl Archive {
             streams.filter(|stream| self.streams.is_live(*stream)).for_each(|stream| self.issuer.mark_outdated(stream));
         } else {
             self.unverified.insert_all(aliases);
+            self.needs_summary_review = true;
         }
     }
 
@@ -388,6 +409,8 @@ impl Archive {
 
     /// Notes a manifest that may add or revoke stations.
     pub fn handle_fleet_change(&mut self, view: &ArchiveView) {
+        let readmissions = &view.context.fleet().retractions.readmission_numbers;
+        self.completeness.record_readmissions(view.iter_other_stations().filter(|it| readmissions.contains_key(it)));
         self.check_peer_stations(view);
     }
 
@@ -483,7 +506,8 @@ impl Archive {
         let receipts = self.issuer.finish_commit(is_durable);
         let has_receipts = !receipts.is_empty();
         // The first round after a start or a loss has every outdated live stream.
-        self.needs_summary_review |= has_receipts && std::mem::take(&mut self.is_signing_anew);
+        self.needs_summary_review |=
+            has_receipts && (std::mem::take(&mut self.is_signing_anew) || !self.unsigned.is_empty());
         self.changes.extend(receipts.into_iter().map(ArchiveChange::ReceiptSynced));
         let outcome = self.streams.finish_commit(is_durable, now);
         self.needs_summary_review |= !outcome.retired.is_empty();

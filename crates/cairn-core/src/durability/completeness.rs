@@ -2,9 +2,10 @@
 //!
 //! A station *catches up* while any of these holds:
 //!
-//! - It has not compared state with every unrevoked station of the manifest since its start. Nothing on a disk, and no
-//!   clock, tells a restart from a rollback. Any one station may be the only other holder of what this one had signed
+//! - It has not compared state with every unrevoked station of the manifest since its start, a readmitted one included.
+//!   Nothing on a disk, and no clock, tells a restart from a rollback. Any one station may be the only other holder of what this one had signed
 //!   for, and the only node that knows of it.
+//! - Its object store may have packs that it has not indexed.
 //! - Another station is restoring retired streams to it.
 //! - It waits for [missing payloads](super::missing), which include all that it lacked at the end of that comparison.
 //!
@@ -35,8 +36,10 @@ impl StationReport {
     /// Returns whether the station holds more than the `known_count` observations that this one knows of. A relay that
     /// has just started can forward a summary before its receipts, and retired streams have none until their revival.
     /// Observations that only this one holds raise `known_count` too, so a station that has yet to sign says so.
-    fn has_unknown_items(&self, known_count: u64) -> bool {
-        self.summary.as_ref().is_some_and(|summary| summary.is_signing_anew || summary.min_item_count > known_count)
+    fn has_unknown_items(&self, own: OwnDisk, known_count: u64) -> bool {
+        let Some(summary) = &self.summary else { return false };
+        let holds_unsigned = own.is_named_by(self) && summary.unsigned_holders.contains(&own.station.0.into());
+        summary.is_signing_anew || summary.has_unsigned_items && !holds_unsigned || summary.min_item_count > known_count
     }
 }
 
@@ -61,6 +64,7 @@ impl Completeness {
     pub fn list_awaited_stations(
         &self,
         reports: &[StationReport],
+        own: OwnDisk,
         is_linked: impl Fn(NodeId) -> bool,
         count_known: impl FnOnce() -> u64,
     ) -> Vec<NodeId> {
@@ -68,7 +72,7 @@ impl Completeness {
         let is_awaited = |report: &&StationReport| {
             let is_uncompared = || {
                 !self.compared_stations.contains(&report.station)
-                    || self.restoring_item_counts.is_empty() && report.has_unknown_items(*known_count)
+                    || self.restoring_item_counts.is_empty() && report.has_unknown_items(own, *known_count)
             };
             self.needs_station_comparison() && is_uncompared()
                 || self.restoring_item_counts.contains_key(&report.station) && !is_linked(report.station)
@@ -99,6 +103,11 @@ impl Completeness {
         self.has_compared_with_stations = false;
     }
 
+    /// Takes the unrevoked `stations` that have ever been readmitted. The comparison has left one out that was revoked then.
+    pub fn record_readmissions(&mut self, mut stations: impl Iterator<Item = NodeId>) {
+        self.has_compared_with_stations &= stations.all(|station| self.compared_stations.contains(&station));
+    }
+
     pub fn record_peer_comparison(&mut self) {
         self.has_compared_with_peer = true;
     }
@@ -122,7 +131,7 @@ impl Completeness {
         let is_complete = self.needs_station_comparison()
             && reports.iter().all(|report| self.compared_stations.contains(&report.station))
             && self.restoring_item_counts.is_empty()
-            && !reports.iter().any(|report| report.has_unknown_items(*known_count));
+            && !reports.iter().any(|report| report.has_unknown_items(own, *known_count));
         self.has_compared_with_stations |= is_complete;
         is_complete
     }

@@ -135,10 +135,11 @@ impl IncarnationLog {
         has_new_incarnation
     }
 
-    /// Voids every receipt so far. The caller must sign all live streams again.
-    pub fn revoke_receipts(&mut self, nonce: u64) {
-        self.end_valid_incarnations(nonce);
+    /// Voids every receipt so far. Returns whether that started the incarnation `nonce`, as [`Self::record_loss`] does.
+    pub fn revoke_receipts(&mut self, nonce: u64) -> bool {
+        let has_new_incarnation = self.end_valid_incarnations(nonce);
         self.revoke_earlier(nonce);
+        has_new_incarnation
     }
 
     /// Voids every receipt so far, and makes the other stations restore all their retired streams to this one.

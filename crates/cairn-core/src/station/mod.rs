@@ -612,6 +612,11 @@ impl RoleHandler for Station {
         self.apply_archive_changes(services);
     }
 
+    fn set_unindexed_packs(&mut self, services: &mut Services, has_unindexed_packs: bool) {
+        self.archive.set_unindexed_packs(&services.create_archive_view(), has_unindexed_packs);
+        self.apply_archive_changes(services);
+    }
+
     fn handle_record_change(&mut self, services: &mut Services, change: RecordChange) {
         match change {
             RecordChange::Accepted { record } if record.key.kind == RecordKind::BOOKING => {

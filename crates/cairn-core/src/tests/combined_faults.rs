@@ -1,5 +1,6 @@
 //! Two faults at once: a lost disk with a wrong clock, a second lost disk or a restart.
 
+mod archive_outages;
 mod failed_writes;
 mod old_backups;
 mod restored_stations;

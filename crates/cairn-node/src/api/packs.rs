@@ -1,5 +1,7 @@
 //! The status of a station's packs, and an operator's requests about them.
 
+use std::sync::Arc;
+
 use axum::http::StatusCode;
 use cairn_client::Archive;
 use cairn_store::{Capacity, Store, StoreError};
@@ -31,10 +33,10 @@ pub fn describe_archive(node: &NodeHandle, capacity: &Capacity) -> Result<Option
     }))
 }
 
-fn get_archive(api: &Api) -> ApiResult<&dyn ArchiveHandle> {
+fn get_archive(api: &Api) -> ApiResult<&Arc<dyn ArchiveHandle>> {
     api.node
         .archive
-        .as_deref()
+        .as_ref()
         .ok_or_else(|| ApiError::new(StatusCode::CONFLICT, "this node's node.toml has no [archive]"))
 }
 
@@ -59,6 +61,7 @@ pub async fn declare_archive_lost(api: Api) -> ApiResult<StatusCode> {
     if archive.get_error().is_none() && api.node.run_on_store(Store::summarize_checks).await??.failing_count == 0 {
         return Err(ApiError::new(StatusCode::CONFLICT, "the archive is not failing, so there is no loss to declare"));
     }
-    archive.declare_loss();
+    let archive = archive.clone();
+    api.node.run_on_store(move |_| archive.declare_loss()).await?;
     Ok(StatusCode::ACCEPTED)
 }

@@ -1,5 +1,7 @@
 //! Which payloads an outage of the object store affects, so that the station's receipts do not count for them.
 
+use std::collections::BTreeMap;
+
 use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::storage::Unreadable;
 use rusqlite::{Connection, Params};
@@ -8,9 +10,6 @@ use super::{FIRST_PACKED_ADDRESS, get_address_parameters, read_archive_state};
 use crate::config::Notice;
 use crate::error::Result;
 use crate::store::Store;
-
-/// With more failing packs than this, every pack counts as unreadable.
-const MAX_LISTED_PACK_COUNT: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outage {
@@ -37,26 +36,35 @@ fn collect_aliases(
 impl Store {
     pub fn find_outage(&self, is_location_failing: bool) -> Result<Outage> {
         self.read_index(|connection| {
-            let sql = "SELECT number FROM packs INDEXED BY failing_packs WHERE failure_count > 0 ORDER BY 1 LIMIT ?";
+            if is_location_failing && read_archive_state(connection)?.packed_count > 0 {
+                return Ok(Outage::AllPacks);
+            }
+            let sql = "SELECT number FROM packs INDEXED BY failing_packs WHERE failure_count > 0 ORDER BY 1";
             let mut statement = connection.prepare_cached(sql)?;
-            let numbers = statement.query_map([MAX_LISTED_PACK_COUNT as u32 + 1], |row| row.get(0))?;
-            let numbers = numbers.collect::<Result<Vec<u32>, _>>()?;
-            let is_total = is_location_failing || numbers.len() > MAX_LISTED_PACK_COUNT;
-            let has_packed_payloads = read_archive_state(connection)?.packed_count > 0;
-            Ok(if is_total && has_packed_payloads { Outage::AllPacks } else { Outage::Packs(numbers) })
+            Ok(Outage::Packs(statement.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?))
         })
     }
 
-    /// Passes [`Notice::ReadabilityChanged`] to the listener.
-    pub fn announce_outage(&self, outage: &Outage) -> Result<()> {
+    /// Passes [`Notice::UnindexedPacksChanged`] to the listener.
+    pub fn announce_unindexed_packs(&self, has_unindexed_packs: bool) {
+        (self.volume().listener)(Notice::UnindexedPacksChanged { has_unindexed_packs });
+    }
+
+    /// Passes [`Notice::ReadabilityChanged`] to the listener. The caller keeps `aliases_by_pack` between calls, so that
+    /// the rows of each failing pack are read once.
+    pub fn announce_outage(&self, outage: &Outage, aliases_by_pack: &mut BTreeMap<u32, AliasSet>) -> Result<()> {
         if let Outage::Packs(numbers) = outage {
-            let aliases = self.read_index(|connection| {
-                let mut aliases = AliasSet::new();
-                for parameters in numbers.iter().copied().map(get_address_parameters) {
-                    collect_aliases(connection, "address >= ? AND address < ?", parameters, &mut aliases)?;
-                }
-                Ok(aliases)
-            })?;
+            let (mut previous, mut aliases) = (std::mem::take(aliases_by_pack), AliasSet::new());
+            for &number in numbers {
+                let read_aliases = |connection: &Connection| {
+                    let (mut aliases, parameters) = (AliasSet::new(), get_address_parameters(number));
+                    collect_aliases(connection, "address >= ? AND address < ?", parameters, &mut aliases)
+                        .map(|()| aliases)
+                };
+                let pack_aliases = previous.remove(&number).map_or_else(|| self.read_index(read_aliases), Ok)?;
+                aliases.insert_all(&pack_aliases);
+                aliases_by_pack.insert(number, pack_aliases);
+            }
             (self.volume().listener)(Notice::ReadabilityChanged(Unreadable::Only(aliases)));
             return Ok(());
         }

@@ -169,3 +169,15 @@ fn import_reports_a_cached_record_that_it_cannot_verify_without_an_index() {
     let (is_success, output) = run_import(&robot, &north);
     assert!(!is_success && output.contains("is incomplete or damaged"), "{output}");
 }
+
+#[test]
+fn import_reports_a_segment_that_is_missing_with_the_index() {
+    let directory = tempfile::tempdir().unwrap();
+    let (north, robot) = prepare_import(directory.path());
+    for name in ["index.sqlite", "index.sqlite-wal", "index.sqlite-shm", "segments/00000000"] {
+        let _ = fs::remove_file(robot.join("data").join(name));
+    }
+    fs::write(robot.join("data/segments/00000001"), [0; 4096]).unwrap();
+    let (is_success, output) = run_import(&robot, &north);
+    assert!(!is_success && output.contains("segment 0 is missing"), "{output}");
+}

@@ -64,7 +64,7 @@ impl ArchiveView<'_> {
     }
 
     /// Returns the other unrevoked stations of the manifest, whether or not they are known to have run.
-    fn iter_other_stations(&self) -> impl Iterator<Item = NodeId> {
+    pub(super) fn iter_other_stations(&self) -> impl Iterator<Item = NodeId> {
         self.context.fleet().iter_role(Role::Station).filter(|station| *station != self.context.id())
     }
 }
@@ -92,8 +92,9 @@ impl Archive {
     /// it cannot get now.
     pub fn list_awaited_stations(&self, view: &ArchiveView, is_linked: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
         let count_known = || view.count_known_items() + self.streams.count_retired_items();
-        let mut stations =
-            BTreeSet::from_iter(self.completeness.list_awaited_stations(&view.list_reports(), &is_linked, count_known));
+        let own = OwnDisk { station: view.context.id(), record: self.incarnations.get_record() };
+        let awaited = self.completeness.list_awaited_stations(&view.list_reports(), own, &is_linked, count_known);
+        let mut stations = BTreeSet::from_iter(awaited);
         for (stream, awaited) in self.missing.get_awaited().iter_streams() {
             let linked_receipts = view.ledger.iter_receipts(stream, &is_linked);
             let unreachable = linked_receipts.fold(awaited.clone(), |rest, (_, sequences)| rest - sequences);
@@ -129,14 +130,20 @@ impl Archive {
 
     /// Reads the other stations' summaries, and publishes this station's if they need the change.
     pub(super) fn review_summaries(&mut self, view: &ArchiveView) {
+        let (reports, unsigned_holders) = (view.list_reports(), self.review_unsigned(view));
         let own = OwnDisk { station: view.context.id(), record: self.incarnations.get_record() };
-        self.completeness.review_summaries(&view.list_reports(), own);
+        self.completeness.review_summaries(&reports, own);
+        let is_failing = |report: &&StationReport| report.summary.as_ref().is_some_and(|it| it.has_unnamed_outage);
+        self.failing_stations = reports.iter().filter(is_failing).map(|report| report.station).collect();
         let summary = ArchiveSummary {
             retired_item_count: self.streams.count_retired_items() + self.restoration.count_unreceipted(),
             peers: self.summarize_peers(view),
             is_uncompared: self.completeness.needs_station_comparison(),
             min_item_count: view.held.len() + self.streams.count_retired_items(),
-            is_signing_anew: self.is_signing_anew,
+            is_signing_anew: self.is_signing_anew || self.has_unindexed_packs,
+            has_unsigned_items: !self.unsigned.is_empty(),
+            unsigned_holders,
+            has_unnamed_outage: self.has_unnamed_outage(),
         };
         // The rounds advance with every receipt, but matter only as of the latest retirement.
         let is_same_peer = |(left, right): (&PeerSummary, &PeerSummary)| {
@@ -147,6 +154,9 @@ impl Archive {
             (published.retired_item_count, published.is_uncompared, published.peers.len())
                 == (summary.retired_item_count, summary.is_uncompared, summary.peers.len())
                 && published.is_signing_anew == summary.is_signing_anew
+                && published.has_unsigned_items == summary.has_unsigned_items
+                && published.unsigned_holders == summary.unsigned_holders
+                && published.has_unnamed_outage == summary.has_unnamed_outage
                 && published.min_item_count <= summary.min_item_count
                 && published.peers.iter().zip(&summary.peers).all(is_same_peer)
         });
