@@ -120,6 +120,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A carrier that could not deliver kept an upload for ever](confirmation-is-not-progress.md)
 - [A corrected clock made a linked node look silent](corrected-clock-makes-node-look-silent.md)
 - [A corrected scan hid a valid one, and counted as coverage](corrected-scan-hides-valid-scan.md)
+- [A correction of a kind that the manifest lacked left no mark](correction-of-unknown-kind-leaves-no-mark.md)
 - [Coverage counted no hazard while the answer listed one](coverage-omits-listed-hazard.md)
 - [An area with hazards was grey, as if never observed](coverage-omits-pending-hazards.md)
 - [A stray quote or a digit group changed a plan without a word](csv-misread-silently.md)
@@ -294,6 +295,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A thin footprint across the antimeridian was empty in GeoParquet](thin-footprint-across-antimeridian.md)
 - [A watch kept its slot after its client had closed a TLS connection](tls-close-leaves-watch-running.md)
 - [A put stored other bytes than its client meant](transfer-coding-is-stored.md)
+- [The undoing of an old correction's retraction did not reach robots](undone-correction-misses-history.md)
 - [A lost sole copy raised no alert if its record's head was destroyed](unidentified-loss-raises-no-alert.md)
 - [A pack below the mount point](unmount-during-upload.md)
 - [A station that has not read its archive lists it as whole (open)](unread-archive-passes-as-whole.md)

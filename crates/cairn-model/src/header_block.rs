@@ -15,6 +15,8 @@ use crate::zone::Zone;
 
 /// The store has a header's bytes in its row, in the spatial index and in its group. Their keys take this much more.
 const ROW_OVERHEAD_BYTES: u64 = 128;
+/// A table lists a correction under this kind while the manifest lacks its own, because it supersedes others all the same.
+pub const FALLBACK_KIND: KindId = KindId(0);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct BlockKey {
@@ -55,14 +57,17 @@ pub struct HeaderEntry {
 }
 
 impl HeaderEntry {
-    /// Returns `None` for a kind that the manifest lacks.
+    /// Returns `None` for a kind that the manifest lacks, unless it is a correction: that has [`FALLBACK_KIND`].
     pub fn from_envelope(envelope: &Envelope, fleet: &Fleet) -> Option<Self> {
         let (metadata, resolution) = (&envelope.header().metadata, fleet.model.resolution);
         let find_zone = if metadata.supersedes.is_empty() { Zone::for_header } else { Zone::for_correction };
         Some(Self {
             alias: envelope.alias(),
             zone: find_zone(metadata.position, metadata.radius_m(), resolution),
-            kind: fleet.model.find_kind(&metadata.kind)?,
+            kind: fleet
+                .model
+                .find_kind(&metadata.kind)
+                .or((!metadata.supersedes.is_empty()).then_some(FALLBACK_KIND))?,
             captured_at: metadata.captured_at,
             is_summary: false,
             encoded_bytes: envelope.as_bytes().len() as u16,

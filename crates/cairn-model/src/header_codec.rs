@@ -78,6 +78,9 @@ pub struct CompactBlock {
     /// See [`crate::header_block::HeaderBlock::select_global_bits`]. Release 0.3.0 ignores it.
     #[prost(fixed64, tag = "6")]
     pub global_bits: u64,
+    /// The corrections whose kinds the sender's manifest lacks, which no part can name. Release 0.3.0 ignores them.
+    #[prost(bytes = "bytes", repeated, tag = "7")]
+    pub envelopes: Vec<Bytes>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -121,7 +124,9 @@ impl Part {
     fn from_envelopes(envelopes: &[&Envelope], includes_signatures: bool, fleet: &Fleet) -> Vec<Self> {
         let mut encoders: BTreeMap<_, HeaderEncoder> = BTreeMap::new();
         for envelope in envelopes {
-            if let Some(entry) = HeaderEntry::from_envelope(envelope, fleet) {
+            if fleet.model.find_kind(&envelope.header().metadata.kind).is_some()
+                && let Some(entry) = HeaderEntry::from_envelope(envelope, fleet)
+            {
                 let encoder = encoders.entry((entry.kind, entry.zone)).or_default();
                 let signature = envelope.get_signature().filter(|_| includes_signatures);
                 encoder.append_header(entry.alias, envelope.get_header_bytes(), signature);

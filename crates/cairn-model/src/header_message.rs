@@ -66,6 +66,7 @@ impl HeaderMessage {
     pub fn with_content(mut self, content: EncodedHeaders) -> Self {
         if let Some(HeaderBody::Batch(batch)) = &mut self.body {
             (batch.content, batch.is_partial) = (content.bytes, !content.is_whole);
+            batch.header_count = batch.header_count.saturating_sub(content.uncounted_header_count);
         }
         self
     }
@@ -77,6 +78,8 @@ pub struct EncodedHeaders {
     pub bytes: Bytes,
     /// Whether `bytes` has every header and summary that the state machine asked for.
     pub is_whole: bool,
+    /// How many of those are in [`crate::header_codec::CompactBlock::envelopes`]. Release 0.3.0 would miss them in the count.
+    pub uncounted_header_count: u32,
 }
 
 /// One part of a request. The fields after `is_last` count only in the last part.

@@ -92,8 +92,8 @@ impl Group<'_, '_> {
             Change::Write(write) => self.apply_write(write),
             Change::Transaction(transaction) => self.apply_transaction(transaction),
             Change::Headers(change) => {
-                let resolution = self.volume.get_fleet().model.resolution;
-                let header_blocks = apply_header_change(self.index, change, &self.volume.removals, resolution)?;
+                let fleet = self.volume.get_fleet();
+                let header_blocks = apply_header_change(self.index, change, &self.volume.removals, &fleet)?;
                 Ok(Ok(Outcome { header_blocks, ..Outcome::default() }))
             }
             Change::Quarantine { row, is_corrupt } => self.apply_quarantine(row, *is_corrupt),

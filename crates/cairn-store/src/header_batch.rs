@@ -38,6 +38,8 @@ fn read_compact_block(connection: &Connection, word: AliasWord, fleet: &Fleet) -
         envelopes.extend(find_signed_envelope(connection, alias)?);
     }
     block.signed_parts = Part::from_signed_envelopes(&Vec::from_iter(&envelopes), fleet);
+    let unknown = envelopes.iter().filter(|envelope| fleet.model.find_kind(&envelope.header().metadata.kind).is_none());
+    block.envelopes = unknown.map(|envelope| envelope.as_bytes().clone()).collect();
     let (summary_bits, mut summaries) = (word.bits & stored.summary_bits, Vec::new());
     for (zone, _) in stored.zone_bits.iter().filter(|(_, bits)| bits & summary_bits != 0) {
         summaries.append(&mut list_block_summaries(connection, key, *zone, fleet)?);
@@ -68,7 +70,8 @@ impl Store {
                 is_whole &= word.bits & !read_bits == 0;
                 batch.blocks.push(block);
             }
-            Ok(EncodedHeaders { bytes: batch.encode_to_vec().into(), is_whole })
+            let uncounted_header_count = batch.blocks.iter().map(|block| block.envelopes.len() as u32).sum();
+            Ok(EncodedHeaders { bytes: batch.encode_to_vec().into(), is_whole, uncounted_header_count })
         })
     }
 
@@ -82,6 +85,6 @@ impl Store {
             };
             is_whole &= envelope.inspect(|envelope| append_envelope(&mut bytes, envelope.as_bytes())).is_some();
         }
-        Ok(EncodedHeaders { bytes: bytes.into(), is_whole })
+        Ok(EncodedHeaders { bytes: bytes.into(), is_whole, ..Default::default() })
     }
 }

@@ -8,9 +8,9 @@ use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::completeness::CompletenessMarks;
 use cairn_model::envelope::Envelope;
-use cairn_model::fleet::{Fleet, NodeId};
+use cairn_model::fleet::{Fleet, NodeId, Retractions};
 use cairn_model::grid::{CellMask, Region, Tile};
-use cairn_model::header_block::{BlockKey, HeaderEntry};
+use cairn_model::header_block::{BlockKey, FALLBACK_KIND, HeaderEntry};
 use cairn_model::header_codec::{CompactBatch, GROUPED_HEADER_FORMAT, Group, Summary};
 use cairn_model::header_message::{AliasWord, BatchEncoding, split_envelopes};
 use cairn_model::header_storage::{HeaderWrite, MAX_TILE_COPY_COUNT, WrittenHeaders};
@@ -75,11 +75,14 @@ impl Insertion<'_> {
         }
     }
 
+    fn verify_envelope(&mut self, bytes: Bytes) -> Option<Envelope> {
+        let verify_envelope = |envelope: Envelope| envelope.verify(self.fleet, self.signer).map(|()| envelope);
+        self.check_result(Envelope::parse(bytes).and_then(verify_envelope))
+    }
+
     fn receive_envelopes(&mut self, content: Bytes) {
         for bytes in split_envelopes(content) {
-            let verify_envelope = |envelope: Envelope| envelope.verify(self.fleet, self.signer).map(|()| envelope);
-            let verified = Envelope::parse(bytes).and_then(verify_envelope);
-            self.check_result(verified).inspect(|envelope| self.add_header(envelope));
+            self.verify_envelope(bytes).inspect(|envelope| self.add_header(envelope));
         }
     }
 
@@ -96,6 +99,8 @@ impl Insertion<'_> {
                 let envelopes = self.check_result(part.verify_headers(key, fleet, signer)).unwrap_or_default();
                 self.add_received_headers(key, &envelopes, block.global_bits);
             }
+            let envelopes = Vec::from_iter(block.envelopes.into_iter().filter_map(|bytes| self.verify_envelope(bytes)));
+            self.add_received_headers(key, &envelopes, block.global_bits);
             for part in &block.summary_parts {
                 let summaries: Option<Vec<_>> =
                     self.check_result(part.decode_summaries(key, fleet).and_then(Iterator::collect));
@@ -109,13 +114,14 @@ impl Insertion<'_> {
         let (fleet, mut own) = (self.fleet, Vec::new());
         for envelope in envelopes.iter().flatten() {
             let metadata = &envelope.header().metadata;
-            let Some(kind) = fleet.model.find_kind(&metadata.kind) else { continue };
+            let own_kind = fleet.model.find_kind(&metadata.kind);
+            let Some(kind) = own_kind.or((!metadata.supersedes.is_empty()).then_some(FALLBACK_KIND)) else { continue };
             if metadata.captured_at < min_captured_at {
                 self.result.omitted_kinds |= 1 << kind.0;
                 self.result.omitted_until = self.result.omitted_until.max(Some(metadata.captured_at));
             } else if fleet.model.is_distinct(Some(kind)) || !metadata.supersedes.is_empty() {
                 self.add_header(envelope);
-                own.extend((envelope.alias().stream.source() == own_node).then_some(envelope));
+                own.extend((own_kind.is_some() && envelope.alias().stream.source() == own_node).then_some(envelope));
             } else if let Some(summary) = Summary::from_item(&envelope.to_item(fleet)) {
                 self.add_summary(summary);
             }
@@ -225,7 +231,9 @@ impl Store {
         split_excess(&mut summaries);
         let mut aliases: AliasSet = headers.iter().chain(&summaries).map(|item| item.alias).collect();
         let id_prefixes = headers.iter().chain(&summaries).map(|item| item.id_prefix);
-        for correction in self.read_index(|connection| find_corrections(connection, id_prefixes, &fleet.retractions))? {
+        // The undoing of an id's retraction repeats no copy, so retracted corrections are copied too.
+        let no_retractions = Retractions::default();
+        for correction in self.read_index(|connection| find_corrections(connection, id_prefixes, &no_retractions))? {
             aliases.insert_all(&self.find_aliases(correction.successor)?);
         }
         let mut keys: Vec<_> = aliases.iter().map(BlockKey::from_alias).collect();

@@ -6,7 +6,7 @@ use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, StreamId};
 use cairn_model::fleet::Fleet;
 use cairn_model::grid::Tile;
-use cairn_model::header_block::{BlockKey, HeaderBlock, HeaderEntry};
+use cairn_model::header_block::{BlockKey, FALLBACK_KIND, HeaderBlock, HeaderEntry};
 use cairn_model::header_codec::{CompactBlock, Group, Part, Summary};
 use cairn_model::header_message::AliasWord;
 use cairn_model::zone::{Zone, list_zones_of_tiles};
@@ -238,6 +238,28 @@ pub fn derive_blocks(connection: &Connection, fleet: &Fleet) -> Result<()> {
     connection.execute("UPDATE header_state SET indexed_kind_count = ?", [indexed_kind_count])?;
     let mut changed = blocks.iter().filter(|(key, block)| stored.get(key) != Some(block));
     changed.try_for_each(|(key, block)| write_block(connection, *key, block))
+}
+
+/// Moves each correction from [`FALLBACK_KIND`] to its own kind, if `fleet` has that. Returns the blocks that have changed.
+pub fn update_correction_kinds(connection: &Connection, fleet: &Fleet) -> Result<BTreeMap<BlockKey, HeaderBlock>> {
+    let mut statement = connection.prepare_cached(
+        "SELECT headers.stream, headers.sequence, kind FROM successors CROSS JOIN headers USING (arrival)",
+    )?;
+    let mut changed = BTreeMap::new();
+    for row in statement.query_map([], |row| <(i64, u32, String)>::try_from(row))? {
+        let (stream, sequence, kind) = row?;
+        let alias = Alias { stream: StreamId(stream.cast_unsigned()), sequence };
+        let (key, bit) = (BlockKey::from_alias(alias), AliasWord::from_alias(alias).bits);
+        if let Some(kind) = fleet.model.find_kind(&kind).filter(|kind| *kind != FALLBACK_KIND)
+            && let Some(mut block) = find_block(connection, key)?
+            && block.collect_kinds(bit).contains(Some(FALLBACK_KIND))
+        {
+            block.set_kind(bit, kind);
+            write_block(connection, key, &block)?;
+            changed.insert(key, block);
+        }
+    }
+    Ok(changed)
 }
 
 /// Repeats [`derive_blocks`] if that left headers out, and `fleet` has gained kinds since.

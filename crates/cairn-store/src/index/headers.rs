@@ -9,7 +9,6 @@ use cairn_model::alias::Alias;
 use cairn_model::completeness::CompletenessMarks;
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::Fleet;
-use cairn_model::grid::Resolution;
 use cairn_model::header_block::{BlockKey, HeaderBlock, HeaderEntry};
 use cairn_model::header_storage::RestoredHeaders;
 use prost::Message as _;
@@ -17,7 +16,7 @@ use rusqlite::{Connection, OptionalExtension, params};
 
 use super::correction_zones::add_predecessor_zones;
 use super::corrections::delete_unneeded_successors;
-use super::header_blocks::{BlockInsertion, delete_block, insert_block, list_blocks};
+use super::header_blocks::{BlockInsertion, delete_block, insert_block, list_blocks, update_correction_kinds};
 use super::tiles::{Holding, SpatialRows, delete_spatial_rows};
 use super::write::IndexChange;
 use crate::error::{Result, StoreError};
@@ -64,7 +63,7 @@ pub fn apply_header_change(
     index: &mut IndexChange,
     change: &HeaderChange,
     removals: &RemovalLog,
-    resolution: Resolution,
+    fleet: &Fleet,
 ) -> Result<Vec<(BlockKey, HeaderBlock)>> {
     let mut written = BTreeMap::new();
     match change {
@@ -88,8 +87,14 @@ pub fn apply_header_change(
             statement.execute((marks.encode_to_vec(), &state[..]))?;
         }
     }
+    // An insertion may have been prepared under an earlier manifest.
+    let kind_count = fleet.model.kinds.len();
+    let is_outdated = matches!(change, HeaderChange::Insert { fleet, .. } if fleet.model.kinds.len() != kind_count);
+    if std::mem::replace(&mut index.state.kind_count, kind_count) != kind_count || is_outdated {
+        written.extend(update_correction_kinds(index.connection, fleet)?);
+    }
     let arrived_after = std::mem::replace(&mut index.state.last_zoned_arrival, index.state.generation);
-    written.extend(add_predecessor_zones(index.connection, arrived_after, resolution)?);
+    written.extend(add_predecessor_zones(index.connection, arrived_after, fleet.model.resolution)?);
     Ok(written.into_iter().collect())
 }
 

@@ -52,6 +52,8 @@ pub struct IndexState {
     pub scrub_cursor: i64,
     /// [`add_predecessor_zones`] has covered the rows up to this arrival number. It is not stored.
     pub last_zoned_arrival: i64,
+    /// That of the manifest at the last write of headers, or 0. It is not stored.
+    pub kind_count: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -113,7 +115,14 @@ impl Index {
             let (generation, footprint_bytes, recovery_address, scrub_cursor): (_, i64, i64, _) = row.try_into()?;
             let (footprint_bytes, recovery_address) = (footprint_bytes as u64, recovery_address as u64);
             let last_zoned_arrival = if is_zoned { generation } else { 0 };
-            Ok(IndexState { generation, footprint_bytes, recovery_address, scrub_cursor, last_zoned_arrival })
+            Ok(IndexState {
+                generation,
+                footprint_bytes,
+                recovery_address,
+                scrub_cursor,
+                last_zoned_arrival,
+                kind_count: 0,
+            })
         })?;
         Ok(Self {
             connection,

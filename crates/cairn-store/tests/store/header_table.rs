@@ -140,6 +140,40 @@ fn the_correction_of_a_distant_scan_enters_the_global_zone_in_any_order_and_trav
 }
 
 #[test]
+fn a_correction_of_an_unknown_kind_travels_and_gets_its_kind_from_a_later_manifest() {
+    let disks = [(); 2].map(|()| Disk::new(SATELLITE));
+    let ([origin, relay], hazard) = (disks.each_ref().map(open_store), Sample::new(0, 100));
+    let metadata = Metadata { kind: "withdrawal".into(), supersedes: vec![hazard.envelope.id()], ..create_metadata(1) };
+    let hazard_id = hazard.envelope.id();
+    sign_group(&origin, &[hazard, Sample::with_metadata(1, 100, metadata), Sample::new(2, 100)]);
+    let word = get_key(0).to_word(0b111);
+    assert_eq!(relay_block(&origin, &relay, word).0.headers, [word]);
+    assert_eq!(relay.find_corrections([hazard_id]).unwrap().len(), 1);
+    assert_eq!(relay.read_header_batch(&[word], BatchEncoding::Compact).unwrap().uncounted_header_count, 1);
+
+    let mut fleet = Fleet::clone(&create_fleet());
+    fleet.model.kinds.extend(["terrain_scan", "withdrawal"].map(|name| Kind::new(name, 1.0, 3600.0)));
+    relay.set_fleet(Arc::new(fleet));
+    let (deletions, marks, state) = Default::default();
+    let written = write_headers(&relay, HeaderWrite::Update { deletions, marks, state });
+    assert_eq!(written.blocks[0].1.kind_bits.last(), Some(&0b10));
+}
+
+#[test]
+fn a_copy_of_history_has_a_correction_whose_id_is_retracted() {
+    let (disk, hazard) = (Disk::new(STATION), Sample::new(0, 100));
+    let mut metadata = Metadata { supersedes: vec![hazard.envelope.id()], ..create_metadata(1) };
+    metadata.position.lat_e7 += 2_000_000;
+    let (store, correction, mut fleet) =
+        (disk.open_store(), Sample::with_metadata(1, 100, metadata), Fleet::clone(&create_fleet()));
+    fleet.retractions.id_prefixes.insert(correction.envelope.id().to_prefix());
+    store.set_fleet(Arc::new(fleet));
+    [hazard, correction].iter().for_each(|sample| _ = receive_sample(&store, sample).unwrap());
+    write_headers(&store, HeaderWrite::CopyTiles { tiles: vec![get_cell().split().0] });
+    assert_eq!(list_stored_sequences(&store), [0, 1]);
+}
+
+#[test]
 fn a_copied_header_outlives_its_payload() {
     let disk = Disk::new(SATELLITE);
     let store = open_store(&disk);

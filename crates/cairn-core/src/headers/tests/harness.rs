@@ -418,7 +418,12 @@ impl TestFleet {
                     }
                     append_envelope(&mut bytes, &row);
                 }
-                (peer, message.with_content(EncodedHeaders { bytes: bytes.into(), is_whole }).into_bytes())
+                (
+                    peer,
+                    message
+                        .with_content(EncodedHeaders { bytes: bytes.into(), is_whole, ..Default::default() })
+                        .into_bytes(),
+                )
             }
             Action::WriteHeaders { id: write_id, write } => {
                 return self.get_node(id).writes.push_back((write_id, write));
