@@ -306,6 +306,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A station that could not write a payload presented its archive as whole](unwritten-payload-is-not-missing.md)
 - [An upload delayed the first download of a slow pass](upload-buries-first-reply.md)
 - [A full station or a degraded link kept satellites from relaying](useless-link-blocks-relaying.md)
+- [A robot whose only satellite could not deliver never handed anything over](useless-satellite-prevents-handover.md)
 - [`cairn archive verify` called damaged packs intact](verify-passes-damage.md)
 - [A watch kept a mark that a query had lost](watch-keeps-lost-correction.md)
 - [A watch missed an entry that returned when a chain of corrections broke](watch-misses-broken-correction-chain.md)

@@ -1,5 +1,5 @@
 //! Saving the observations of a *stranded* robot, one that has reached no satellite or station for a cycle, through the
-//! robots that it meets.
+//! robots that it meets. A link counts only until the robot has waited [`MAX_LEASE_CYCLES`] without any new receipt.
 //!
 //! A robot that is not stranded says so with a `Hello`. A stranded peer then sends it unsaved observations in the archive
 //! class. This *carrier* caches them, uploads them with its own, most valuable first, and asks for their receipts,
@@ -58,6 +58,10 @@ struct StoredCarrying {
     first_started_at: Option<Timestamp>,
     #[prost(message, repeated, tag = "4")]
     handovers: Vec<StoredHandover>,
+    #[prost(int64, optional, tag = "5")]
+    waiting_since: Option<Timestamp>,
+    #[prost(uint64, tag = "6")]
+    receipted_count: u64,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -77,6 +81,10 @@ pub struct Carrying {
     /// When a link to a satellite or station was last open.
     connected_at: Option<Timestamp>,
     first_started_at: Option<Timestamp>,
+    /// Since when the robot has had custody without a receipt on such links, and no new receipt.
+    waiting_since: Option<Timestamp>,
+    /// The custody with a receipt at that time.
+    receipted_count: u64,
     /// As an origin. They only keep other carriers from getting the same observations, and delay no direct upload.
     handovers: Vec<Handover>,
     /// As a carrier: what no satellite or station has acknowledged yet.
@@ -86,8 +94,15 @@ pub struct Carrying {
 }
 
 impl Carrying {
-    pub fn record_connection(&mut self, now: Timestamp) {
-        self.connected_at = Some(now);
+    /// Notes an open link to a satellite or station. One that delivers nothing may still take every upload.
+    pub fn record_connection(&mut self, context: &Context, inventory: &Inventory, leases: &Leases) {
+        let receipted_count = leases.count_receipted();
+        let has_progress = std::mem::replace(&mut self.receipted_count, receipted_count) != receipted_count;
+        let is_waiting = !has_progress && inventory.custody().len() > receipted_count;
+        self.waiting_since = is_waiting.then(|| self.waiting_since.unwrap_or(context.now));
+        if self.waiting_since.is_none_or(|time| context.is_within_cycles(time, MAX_LEASE_CYCLES)) {
+            self.connected_at = Some(context.now);
+        }
     }
 
     /// Called once, after the entry has been restored. Returns whether the entry has changed.
@@ -183,8 +198,9 @@ impl Carrying {
         }
     }
 
-    /// Forgets the handovers of what has been saved.
+    /// Forgets the handovers of what has been saved, which also ends the wait for a receipt.
     pub fn remove_handovers(&mut self, released: &AliasSet) {
+        self.waiting_since.take_if(|_| !released.is_empty());
         self.handovers.retain_mut(|handover| {
             handover.aliases.remove_all(released);
             !handover.aliases.is_empty()
@@ -213,6 +229,8 @@ impl Carrying {
             connected_at: self.connected_at,
             first_started_at: self.first_started_at,
             handovers: self.handovers.iter().map(encode_handover).collect(),
+            waiting_since: self.waiting_since,
+            receipted_count: self.receipted_count,
         };
         stored.encode_to_vec()
     }
@@ -227,6 +245,7 @@ impl Carrying {
             is_repeated,
         };
         (self.connected_at, self.first_started_at) = (stored.connected_at, stored.first_started_at);
+        (self.waiting_since, self.receipted_count) = (stored.waiting_since, stored.receipted_count);
         self.handovers =
             stored.handovers.into_iter().map(decode_handover).filter(|it| !it.aliases.is_empty()).collect();
         let encoded = EncodedAliasSet { streams: stored.carried };

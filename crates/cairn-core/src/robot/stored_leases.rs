@@ -19,6 +19,8 @@ pub struct StoredProgress {
     pub undelivered: Vec<StoredHolding>,
     #[prost(message, repeated, tag = "6")]
     pub voided: Vec<StoredHolding>,
+    #[prost(message, required, tag = "10")]
+    pub extended: EncodedAliasSet,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

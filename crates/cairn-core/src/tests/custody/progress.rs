@@ -42,6 +42,13 @@ fn run_pass(robot: &mut Harness, peer: NodeId, records: &[Record]) -> Vec<u32> {
     uploads
 }
 
+/// Returns both stations' receipts for `sequences`. A longer range has a higher version.
+fn sign_receipts(sequences: std::ops::Range<u32>) -> [Record; 2] {
+    let (stream, version) = (create_alias(0).stream, sequences.end.into());
+    let receipt = Receipt { incarnation: 1, round: 0, sequences: EncodedStream::new(stream, &sequences.collect()) };
+    [STATION, SECOND_STATION].map(|station| sign_record(RecordKind::RECEIPT, stream.0, station, version, &receipt))
+}
+
 /// Returns the cycle in which observation 0 goes to [`SECOND_SATELLITE`], after [`SATELLITE`] has taken it for good.
 fn find_second_upload_cycle(is_capturing: bool, is_renewed: bool, is_restarted: bool) -> Option<u32> {
     let mut robot = create_origin();
@@ -57,12 +64,7 @@ fn find_second_upload_cycle(is_capturing: bool, is_renewed: bool, is_restarted: 
         if is_capturing {
             robot.store_in_custody(cycle);
         }
-        let sequences = (1..cycle).collect();
-        let sequences = EncodedStream::new(create_alias(0).stream, &sequences);
-        let receipt = Receipt { incarnation: 1, round: 0, sequences };
-        let sign =
-            |station| sign_record(RecordKind::RECEIPT, create_alias(0).stream.0, station, cycle.into(), &receipt);
-        let receipts = [STATION, SECOND_STATION].map(sign);
+        let receipts = sign_receipts(1..cycle);
         run_pass(&mut robot, SECOND_SATELLITE, if is_capturing { &receipts } else { &[] }).contains(&0)
     })
 }
@@ -80,6 +82,30 @@ fn renewals_extend_a_lease_to_sixteen_cycles_at_most() {
     for is_capturing in [true, false] {
         let cycle = find_second_upload_cycle(is_capturing, true, false);
         assert!(cycle.is_some_and(|cycle| (16..=19).contains(&cycle)), "{cycle:?} {is_capturing}");
+    }
+}
+
+/// The robot learns of the end from the save of a later upload, at its next pass. One interval also counts as an outage.
+#[test]
+fn lease_ends_for_a_robot_whose_passes_are_over_three_cycles_apart() {
+    for interval_cycles in [4, 7, 20] {
+        for (is_renewed, is_restarted) in [(false, false), (false, true), (true, false), (true, true)] {
+            let mut robot = create_origin();
+            assert_eq!(run_pass(&mut robot, SATELLITE, &[]), [0]);
+            let pass_count = (1..24).find(|&sequence| {
+                robot.advance_clock(interval_cycles * CYCLE_MS);
+                if is_restarted {
+                    robot.restart_node();
+                }
+                robot.store_in_custody(sequence);
+                let renewal = is_renewed.then(|| sign_renewal(robot.now));
+                let records = Vec::from_iter(renewal.into_iter().chain(sign_receipts(1..sequence)));
+                run_pass(&mut robot, SECOND_SATELLITE, &records).contains(&0)
+            });
+            let max_cycles = if is_renewed { 16 } else { 0 } + 5 * interval_cycles;
+            let is_in_time = pass_count.is_some_and(|count| i64::from(count) * interval_cycles <= max_cycles);
+            assert!(is_in_time, "{pass_count:?} {interval_cycles} {is_renewed} {is_restarted}");
+        }
     }
 }
 
@@ -180,4 +206,31 @@ fn step_back_of_the_clock_does_not_extend_the_lease_of_a_dead_satellite() {
     let [expected, actual] = [0, 10 * CYCLE_MS].map(count_cycles_until_retransmission);
     assert!(expected <= 4, "{expected} cycles without a step");
     assert!(actual <= expected + 1, "the step has delayed the retransmission from {expected} to {actual} cycles");
+}
+
+/// Returns the cycle in which a robot first hands an observation to another robot. It uploads one in every cycle, and gets
+/// a receipt for it from [`STATION`] if `is_delivered`.
+fn find_handover_cycle(is_delivered: bool, is_restarted: bool) -> Option<u32> {
+    let mut robot = create_origin();
+    (0..24).find(|&cycle| {
+        let sequences = EncodedStream::new(create_alias(0).stream, &(0..cycle).collect());
+        let receipt = Receipt { incarnation: 1, round: 0, sequences };
+        let receipt = sign_record(RecordKind::RECEIPT, create_alias(0).stream.0, STATION, cycle.into(), &receipt);
+        run_pass(&mut robot, SATELLITE, &Vec::from_iter(is_delivered.then_some(receipt)));
+        robot.advance_clock(CYCLE_MS / 2);
+        if is_restarted {
+            robot.restart_node();
+        }
+        robot.store_in_custody(cycle + 1);
+        let is_handed_over = !run_pass(&mut robot, SECOND_ROBOT, &[]).is_empty();
+        robot.advance_clock(CYCLE_MS / 2);
+        is_handed_over
+    })
+}
+
+#[test]
+fn robot_whose_only_satellite_delivers_nothing_for_sixteen_cycles_is_stranded() {
+    for is_restarted in [false, true] {
+        assert_eq!([false, true].map(|is_delivered| find_handover_cycle(is_delivered, is_restarted)), [Some(16), None]);
+    }
 }
