@@ -292,6 +292,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A claim about summaries counted for headers](summary-claim-counts-for-headers.md)
 - [One station's superseded key stopped all saving](superseded-key-stops-saving.md)
 - [A retraction that an old backup superseded did not spread](superseded-page-does-not-spread.md)
+- [A superseded scan kept a robot from getting the valid one](superseded-scan-blocks-replacement.md)
 - [A thin footprint across the antimeridian was empty in GeoParquet](thin-footprint-across-antimeridian.md)
 - [A watch kept its slot after its client had closed a TLS connection](tls-close-leaves-watch-running.md)
 - [A put stored other bytes than its client meant](transfer-coding-is-stored.md)

@@ -180,6 +180,12 @@ pub enum Event {
     UnindexedPacksChanged {
         has_unindexed_packs: bool,
     },
+    /// `superseded` is now the held payloads of kinds that are not distinct which have an effective correction. `items` has
+    /// those that have entered or left it, and the others of their kinds in their cells. It is `None` if they are too many.
+    SupersessionChanged {
+        superseded: AliasSet,
+        items: Option<Vec<Arc<Item>>>,
+    },
     /// Payloads may now use this many bytes, because the file system has less room than the quota, or has regained it.
     CapacityChanged {
         capacity_bytes: u64,

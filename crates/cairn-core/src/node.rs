@@ -14,7 +14,7 @@ use prost::Message as _;
 
 use crate::config::NodeConfig;
 use crate::context::Context;
-use crate::dispatch::{clock, fleet, headers, links, offers, storage, views};
+use crate::dispatch::{clock, fleet, headers, links, offers, storage, supersession, views};
 use crate::driver::{Action, BudgetStatus, Event, Intent, JobRunner, RequestError, RequestId, Transfer};
 use crate::durability::archive::{Archive, RestoredArchive};
 use crate::gossip::send_records;
@@ -123,6 +123,9 @@ impl Node {
             Event::ReadabilityChanged(unreadable) => role.set_unreadable(services, &unreadable),
             Event::UnindexedPacksChanged { has_unindexed_packs } => {
                 role.set_unindexed_packs(services, has_unindexed_packs)
+            }
+            Event::SupersessionChanged { superseded, items } => {
+                supersession::apply_supersession(services, role, superseded, items)
             }
             Event::Committed { is_durable } => storage::finish_commit(services, role, is_durable),
             Event::DeletionsDeferred { aliases } => services.persistence.defer_deletions(&aliases),
@@ -290,7 +293,9 @@ impl Node {
     /// Takes `&mut self` only to cache the decoded receipts.
     pub fn compute_archive_progress(&mut self) -> ArchiveProgress {
         let item_count = self.build_health().item_count;
-        views::compute_archive_progress(&mut self.services, &*self.role, item_count)
+        let progress = views::compute_archive_progress(&mut self.services, &*self.role, item_count);
+        let repeat_count = self.driver_report.map_or(0, |report| report.repeat_count);
+        ArchiveProgress { saved_count: progress.saved_count.saturating_sub(repeat_count), ..progress }
     }
 
     /// Returns the state that the receipts in memory prove. Takes `&mut self` only to cache the decoded receipts.

@@ -166,6 +166,11 @@ pub trait RoleHandler: Send {
     /// inventory has rebuilt its index, and the role drops what it has derived from the old values.
     fn handle_fleet_change(&mut self, services: &mut Services, has_new_values: bool);
 
+    /// Called after candidates have left or entered the inventory's index, without any change of the held payloads.
+    fn handle_candidate_change(&mut self, services: &mut Services) {
+        self.handle_fleet_change(services, true);
+    }
+
     fn handle_request(&mut self, services: &mut Services, id: RequestId, request: Request) {
         let error = match request {
             Request::WithdrawIntent { name } => RequestError::UnknownIntent(name),

@@ -31,6 +31,7 @@ use crate::handle::{NodeHandle, Reporter, Snapshot};
 use crate::link::{LinkManager, LinkSettings, TlsConfigs, bind_sockets};
 use crate::put::MAX_READ_AHEAD_PUT_COUNT;
 use crate::scrub::{retry_reads_periodically, scrub_periodically};
+use crate::supersession::poll_supersession;
 
 /// A node without its HTTP API. Dropping it closes its links and stops its threads. The data directory is unlocked
 /// once every [`NodeHandle`] is dropped too.
@@ -123,6 +124,8 @@ impl Daemon {
             read_ahead_permits,
         };
         handle.update_damage();
+        handle.update_repeat_count();
+        let superseded = handle.update_supersession(None);
         handle.update_capacity();
         // The state machine learns which pages the bundle and the archive have, so that no peer resends them.
         let build_event = |request| Event::OperatorRecordsPublished { request, records: manifest_records };
@@ -148,6 +151,7 @@ impl Daemon {
         };
         workers.spawn(async move { clock.follow_file().await });
         let poll_period = if daemon.archive_worker.is_some() { ARCHIVE_POLL_PERIOD } else { POLL_PERIOD };
+        workers.spawn(poll_supersession(daemon.handle.clone(), superseded));
         workers.spawn(poll_capacity(daemon.handle.clone(), poll_period));
         if role == Role::Station {
             workers.spawn(sample_catch_up(daemon.handle.clone()));

@@ -24,6 +24,7 @@ mod pins;
 mod process;
 mod put;
 mod scrub;
+mod supersession;
 
 pub use archive::ArchiveConfig;
 pub use daemon::Daemon;

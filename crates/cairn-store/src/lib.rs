@@ -43,6 +43,7 @@ mod segments;
 mod space;
 mod store;
 mod stream_sources;
+mod supersession;
 mod upgrade;
 mod volume;
 mod writer;

@@ -7,4 +7,5 @@ pub mod headers;
 pub mod links;
 pub mod offers;
 pub mod storage;
+pub mod supersession;
 pub mod views;

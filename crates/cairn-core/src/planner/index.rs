@@ -111,6 +111,8 @@ pub struct TileIndex {
     now: Option<Timestamp>,
     /// The items that are dated in the future, by capture time.
     future_items: BTreeMap<(Timestamp, Alias), Arc<Item>>,
+    /// See [`crate::driver::Event::SupersessionChanged`].
+    superseded: AliasSet,
 }
 
 impl TileIndex {
@@ -124,9 +126,14 @@ impl TileIndex {
         Some(TileVersion(candidates.len(), candidates.get_last_alias()?))
     }
 
-    /// Removes all candidates, and keeps the time.
+    /// Removes all candidates, and keeps the time and the superseded aliases.
     pub fn clear(&mut self) {
-        *self = Self { now: self.now, ..Self::default() };
+        *self = Self { now: self.now, superseded: std::mem::take(&mut self.superseded), ..Self::default() };
+    }
+
+    /// Excludes `superseded` from later insertions.
+    pub fn set_superseded(&mut self, superseded: AliasSet) {
+        self.superseded = superseded;
     }
 
     pub fn set_time(&mut self, now: Timestamp, fleet: &Fleet) -> TimeChange {
@@ -199,8 +206,9 @@ impl TileIndex {
         if future_as_of.is_some() {
             self.future_items.insert((item.captured_at, item.alias), item.clone());
         }
-        // An item that is retracted, or of an unknown kind, has no value.
-        let Some(kind) = fleet.model.get_kind(item.kind).filter(|_| !fleet.retractions.contains(item)) else { return };
+        // An item that is retracted, superseded, or of an unknown kind, has no value.
+        let has_value = !fleet.retractions.contains(item) && !self.superseded.contains(item.alias);
+        let Some(kind) = fleet.model.get_kind(item.kind).filter(|_| has_value) else { return };
         let future_age_ms = (FUTURE_AGE_HALF_LIVES * kind.half_life_s * 1000.0) as i64;
         let ranked_at = future_as_of.map_or(item.captured_at, |now| now.saturating_sub(future_age_ms));
         if self.scoring.as_ref().is_none_or(|stored| stored.model.kinds.len() < fleet.model.kinds.len()) {

@@ -641,10 +641,14 @@ impl RoleHandler for Station {
         self.archive.handle_fleet_change(&services.create_archive_view());
         if has_new_values {
             self.flood_order = FloodOrder::default();
-            self.redundant_loads = RedundantLoads::default();
-            self.placement.clear_layers();
+            self.handle_candidate_change(services);
             self.candidates.start_loading(&services.inventory);
         }
+    }
+
+    fn handle_candidate_change(&mut self, _: &mut Services) {
+        self.redundant_loads = RedundantLoads::default();
+        self.placement.clear_layers();
     }
 
     fn update_custody(&mut self, services: &mut Services) {

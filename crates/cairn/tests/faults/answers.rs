@@ -90,6 +90,33 @@ async fn a_superseded_scan_adds_nothing_to_the_known_value() {
     assert!(query_answer(rover).await.features.is_empty());
 }
 
+#[tokio::test]
+async fn a_robot_gets_the_scan_that_a_superseded_one_had_made_redundant() {
+    let fleet = start_scan_fleet().await;
+    let [scout, rover, _, satellite] = fleet.get_nodes();
+    // With this many scans in one cell, the planner's index drops all but the best.
+    let mut ids = Vec::new();
+    for index in 0..140 {
+        let importance = [1.0, 0.5].get(index as usize).copied().unwrap_or(0.1);
+        let parameters = PutParameters { radius_m: Some(400.0), ..Capture::new(1000, 0, importance).parameters };
+        ids.push(scout.put_capture(Capture { parameters, ..Capture::new(index, 1000, importance) }).await.unwrap().id);
+    }
+    fleet.wait_until_saved(scout, &ids).await;
+    fleet.isolate_node(scout);
+    for node in [satellite, rover] {
+        node.kill();
+    }
+    for node in [satellite, rover] {
+        node.wipe_data().unwrap();
+        node.start().await.unwrap();
+    }
+    rover.declare_intent().await;
+    wait_until("the robot has the best scan", async || rover.query_ids().await.contains(&ids[0])).await;
+    assert!(!rover.query_ids().await.contains(&ids[1]));
+    put_distant_correction(rover, &ids[..1]).await;
+    wait_until("the robot has the next scan", async || rover.query_ids().await.contains(&ids[1])).await;
+}
+
 /// Returns a query of a strip of 8 m by 2.2 km around longitude -150.1.
 fn build_strip_query() -> QueryRequest {
     let [west, east, south, north] = [-150.1001, -150.0999, 68.04, 68.06];
