@@ -383,9 +383,9 @@ pub fn poll_transfers(
     let handler = &*role;
     let opened_at = link.opened_at();
     let is_uploaded_elsewhere = move |transfer: &Transfer| {
-        // A repeated upload is due when the link opens. A station that has it may be unable to read and forward it.
+        // A repeated upload is due when the link opens. A peer that has it may be unable to forward it.
         let is_repeated = transfer.priority.deadline <= Deadline::At(opened_at);
-        let can_forward = |role| role == Role::Satellite || (role == Role::Station && !is_repeated);
+        let can_forward = |role| role != Role::Robot && !is_repeated;
         let has_copy =
             |other: &Link| can_forward(other.peer_role()) && other.scheduler().is_likely_held(transfer.item.alias);
         transfer.priority.class == TransferClass::Archive

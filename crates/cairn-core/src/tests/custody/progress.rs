@@ -234,3 +234,17 @@ fn robot_whose_only_satellite_delivers_nothing_for_sixteen_cycles_is_stranded() 
         assert_eq!([false, true].map(|is_delivered| find_handover_cycle(is_delivered, is_restarted)), [Some(16), None]);
     }
 }
+
+#[test]
+fn linked_satellite_that_cannot_deliver_does_not_keep_an_upload_from_an_overlapping_pass() {
+    let mut robot = create_origin();
+    run_pass(&mut robot, SATELLITE, &[]);
+    robot.advance_clock(4 * CYCLE_MS);
+    robot.open_link(SATELLITE);
+    robot.pass_reply(SATELLITE, OfferStatus::Held);
+    robot.open_link(SECOND_SATELLITE);
+    robot.pass_reply(SECOND_SATELLITE, OfferStatus::Granted);
+    let mut transfers = Vec::new();
+    robot.node.poll_transfers(robot.now, SECOND_SATELLITE, u64::MAX, 0, &mut transfers);
+    assert_eq!(Vec::from_iter(transfers.iter().map(|transfer| transfer.item.alias)), [create_alias(0)]);
+}
