@@ -119,6 +119,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A step back of the clock extended a dead satellite's lease](clock-step-extends-renewed-lease.md)
 - [A carrier that could not deliver kept an upload for ever](confirmation-is-not-progress.md)
 - [A corrected clock made a linked node look silent](corrected-clock-makes-node-look-silent.md)
+- [After a step back of its clock, a sender resent nothing on a lasting link](corrected-clock-stops-resends.md)
 - [A corrected scan hid a valid one, and counted as coverage](corrected-scan-hides-valid-scan.md)
 - [A correction of a kind that the manifest lacked left no mark](correction-of-unknown-kind-leaves-no-mark.md)
 - [Coverage counted no hazard while the answer listed one](coverage-omits-listed-hazard.md)
@@ -153,6 +154,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A failed mark of custody was never repeated](failed-custody-mark-is-not-repeated.md)
 - [A failed stat or read of an intact index discarded the control records](failed-read-discards-control-records.md)
 - [A station whose writes fail hides those behind it from relaying](failed-writes-block-relaying.md)
+- [A station whose writes failed was sent the same payloads at the full rate](failed-writes-draw-full-rate.md)
 - [A file that was falsely reported as absent was overwritten](false-enoent-overwrites-records.md)
 - [A start with a fast clock put `complete_since` weeks ahead](fast-clock-postdates-omission.md)
 - [A clock that is slightly ahead skips the last upload of a pass](fast-clock-skips-last-upload.md)
@@ -182,6 +184,8 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [`known` valued withdrawn scans, and missed those in a narrow polygon (open at the edge of a wide one)](known-contradicts-scans.md)
 - [Large numbers in `properties` came back rounded](large-property-is-rounded.md)
 - [The last copy was evicted or not sent](last-copies.md)
+- [A lasting link never reloaded what a satellite had evicted](lasting-link-never-reloads-satellite.md)
+- [A lasting link never announced a receipt again that its peer had dropped](lasting-link-withholds-expired-receipts.md)
 - [A robot that heard late of two losses refused every capture](late-news-refuses-captures.md)
 - [A link kept what was decided when it opened](link-keeps-opening-terms.md)
 - [A listing cursor survived a rollback, and repeated rows](listing-cursor-survives-rollback.md)
@@ -216,6 +220,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [An interrupted upload was not sent on the pass that was still open](overlapping-pass-drops-upload.md)
 - [A pack that returned with one bad byte was never read again](pack-returns-altered.md)
 - [A tiered station exceeded its quota by a third](packed-rows-exceed-quota.md)
+- [A carrier never got the whole of a payload inside which a pass had ended](partly-uploaded-payload-never-carried.md)
 - [A paused satellite kept a claim from a shared clock lead](paused-satellite-keeps-postdated-claim.md)
 - [A docked robot's link deleted this week's plan](permanent-robot-link-deletes-plan.md)
 - [A download displaced a listed payload before two minutes](pin-ends-before-two-minutes.md)
@@ -304,6 +309,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [One failed read of the archived manifest](unread-archived-manifest.md)
 - [A log pipe that nobody read stopped all links](unread-log-pipe-stops-saving.md)
 - [A passing read error left a false loss in the status](unreadable-zeros-stay-listed-as-lost.md)
+- [A peer whose writes failed kept every put from all other links](unwritable-peer-blocks-uploads.md)
 - [A station that could not write a payload presented its archive as whole](unwritten-payload-is-not-missing.md)
 - [An upload delayed the first download of a slow pass](upload-buries-first-reply.md)
 - [A full station or a degraded link kept satellites from relaying](useless-link-blocks-relaying.md)
