@@ -192,7 +192,6 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A pass idled once it had carried its planned volume](long-pass-idles-after-plan.md)
 - [The Python client sent its token for 127.0.0.2 to a proxy](loopback-token-goes-to-proxy.md)
 - [A segment that was lost with the index went unnoticed](lost-index-hides-missing-segment.md)
-- [A station that loses its index with a segment raises no alert](lost-index-hides-missing-segment.md)
 - [A station forgot a lost retired stream, and never fetched it](lost-retired-stream-is-forgotten.md)
 - [Many failing packs hid a later outage](many-failing-packs-hide-outage.md)
 - [A robot that could not write kept its claim after an undone retraction](marks-outlive-undone-retraction.md)
@@ -237,6 +236,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Receipts for payloads that a station cannot read](receipts-in-an-outage.md)
 - [Copying the bundle again changed a store's nonce and broke its lock](recopied-bundle-changes-store-identity.md)
 - [A node refused the only peers that had the manifest which admits them](refused-peer-has-later-manifest.md)
+- [Local copies were freed during an outage, and their receipts counted](release-during-outage.md)
 - [A removed token passed while the disk was slow](removed-token-on-slow-disk.md)
 - [Two kinds with one index](renumbered-kinds.md)
 - [A link that reopened at once sent the verified prefix again](reopened-link-repeats-prefix.md)
@@ -247,7 +247,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A restart made a station forget what it had lost](restart-forgets-missing-observation.md)
 - [A restarted station forgot which old headers it had left out](restart-forgets-omitted-history.md)
 - [A restart forgot the address of a host name](restart-forgets-resolved-address.md)
-- [A restart resets the replication lag](restart-resets-replication-lag.md)
+- [A restart reset the replication lag](restart-resets-replication-lag.md)
 - [A satellite that restarted often kept an upload that it could not deliver](restarting-carrier-keeps-upload.md)
 - [A robot that restarted between passes never reported its wrong clock](restarts-hide-clock-error.md)
 - [A robot that restarted often never saved some of its puts](restarts-stall-uploads.md)
@@ -293,7 +293,6 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A station or satellite accepted another fleet's directory](station-claims-foreign-directory.md)
 - [A station said `saved` for an observation that only it held](station-says-saved-before-any-receipt.md)
 - [A stop forgot a failed mark of custody](stop-forgets-failed-custody-mark.md)
-- [A station that is stopped during the mount loses the packs beneath it](stopped-station-loses-hidden-packs.md)
 - [A claim about summaries counted for headers](summary-claim-counts-for-headers.md)
 - [One station's superseded key stopped all saving](superseded-key-stops-saving.md)
 - [A retraction that an old backup superseded did not spread](superseded-page-does-not-spread.md)
@@ -304,7 +303,6 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [The undoing of an old correction's retraction did not reach robots](undone-correction-misses-history.md)
 - [A lost sole copy raised no alert if its record's head was destroyed](unidentified-loss-raises-no-alert.md)
 - [A pack below the mount point](unmount-during-upload.md)
-- [A station that has not read its archive lists it as whole (open)](unread-archive-passes-as-whole.md)
 - [A station that had not read its archive passed as whole](unread-archive-passes-as-whole.md)
 - [One failed read of the archived manifest](unread-archived-manifest.md)
 - [A log pipe that nobody read stopped all links](unread-log-pipe-stops-saving.md)

@@ -102,23 +102,19 @@ impl Archive {
         Ok(())
     }
 
-    /// Claims or checks the location. If the archive works although its claim cannot be read, or hidden packs cannot be
-    /// copied, it returns that error.
+    /// Claims or checks the location. If the archive works although its claim cannot be read, it returns that error.
     pub fn connect_location(&self) -> Result<Option<String>> {
         let (started_at, mut result) = (Instant::now(), self.open_connection());
         if result.is_err() && !self.reader.is_location_failing() && started_at.elapsed() < MAX_REPEATED_FAILURE_DURATION
         {
             result = self.open_connection();
         }
-        let connection = result.as_ref().map(|(connection, _)| connection.clone());
-        self.reader.set_connection(connection.map_err(|error| format!("{error:#}")));
+        self.reader.set_connection(result.as_ref().cloned().map_err(|error| format!("{error:#}")));
         self.announce_outage()?;
-        let (connection, copy_error) = result?;
-        Ok(connection.substitute.map(|substitute| substitute.claim_error).or(copy_error))
+        Ok(result?.substitute.map(|substitute| substitute.claim_error))
     }
 
-    /// Also returns the error of copying hidden packs.
-    fn open_connection(&self) -> Result<(Connection, Option<String>)> {
+    fn open_connection(&self) -> Result<Connection> {
         let ArchiveSettings { owner, binding_directories, .. } = &self.settings;
         let bucket = match self.reader.bucket.pin_directory() {
             Err(BucketError::NotFound(_)) => self.reader.bucket.clone(),
@@ -131,10 +127,10 @@ impl Archive {
             }
             result => result?,
         };
-        let copy_error = self.hidden_packs.lock().follow_location(&bucket, &connection.claim_id, &self.store)?;
+        self.hidden_packs.lock().follow_location(&bucket, &connection.claim_id, &self.store)?;
         let claim_id = Some(connection.claim_id.clone());
         self.bind_location(ArchiveBinding { location: self.format_location(), claim_id })?;
-        Ok((connection, copy_error))
+        Ok(connection)
     }
 
     /// Notices an outage and its end while the thread that calls [`Self::connect_location`] has been busy for `interval`.
@@ -156,6 +152,16 @@ impl Archive {
             *announced_outage = Some(outage);
         }
         Ok(())
+    }
+
+    /// Frees the pack's local copies, unless the announced outage includes it. The receipts of those count as of local
+    /// payloads, and an outage that goes on is not announced again.
+    pub(crate) fn release_pack(&self, number: u32) -> Result<()> {
+        match &self.announced_outage.lock().0 {
+            Some(Outage::AllPacks) => Ok(()),
+            Some(Outage::Packs(numbers)) if numbers.contains(&number) => Ok(()),
+            _ => Ok(self.store.release_pack(number)?),
+        }
     }
 
     /// Lists the archive for packs that the index has dropped or overlooked. Their checks index them.

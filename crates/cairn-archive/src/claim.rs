@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::binding::read_bindings;
 use crate::bucket::{Bucket, BucketError};
+use crate::directory::find_empty_mount_point;
 use crate::location::Location;
 use crate::loss_declaration::has_declaration;
 use crate::objects::{PACK_DIRECTORY, format_pack_name, parse_pack_name};
@@ -19,6 +20,7 @@ use crate::objects::{PACK_DIRECTORY, format_pack_name, parse_pack_name};
 /// Bounds the requests of one search for a readable pack.
 const MAX_TRIED_PACK_COUNT: usize = 16;
 const CLAIM_OBJECT: &str = "cairn-archive.json";
+const FSTAB_FILE: &str = "/etc/fstab";
 const ARCHIVE_FORMAT: u32 = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -296,7 +298,15 @@ fn count_packs(bucket: &Bucket, max_count: usize) -> Result<usize, ClaimError> {
 /// `is_known`: the station has used this location before, so packs in it are its own.
 fn check_unclaimed(bucket: &Bucket, is_known: bool) -> Result<(), ClaimError> {
     if let Location::Directory(path) = bucket.get_location() {
-        let path = path.clone();
+        let (path, checked_path) = (path.clone(), path.clone());
+        let find_mount_point = move || {
+            find_empty_mount_point(&checked_path.canonicalize().ok()?, &std::fs::read_to_string(FSTAB_FILE).ok()?)
+        };
+        if let Some(mount_point) = bucket.run_blocking(move || Ok(find_mount_point()))? {
+            return Err(ClaimError::Outage(format!(
+                "nothing is mounted on {mount_point:?}; mount it, or remove it from {FSTAB_FILE}"
+            )));
+        }
         let find_refusal = move || {
             let Some(path) = path.canonicalize().ok().filter(|path| path.is_dir()) else {
                 return Some("it is not an existing directory".into());

@@ -3,6 +3,7 @@
 use std::fs::{self, ReadDir};
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use object_store::ObjectMeta;
@@ -28,6 +29,20 @@ pub fn shares_mount(directory: &OwnedFd, paths: &[PathBuf]) -> bool {
     };
     let mut other_ids = paths.iter().filter_map(|path| read_mount_id(&open_directory(path).ok()?));
     read_mount_id(directory).is_some_and(|id| other_ids.any(|other_id| other_id == id))
+}
+
+/// Returns a mount point of the table `fstab` at or above the canonical `path`, on which nothing is mounted. It compares
+/// devices, because a service's sandbox makes each of its writable paths a mount. So it cannot judge a bind mount.
+pub fn find_empty_mount_point(path: &Path, fstab: &str) -> Option<PathBuf> {
+    let read_device = |path: &Path| Some(path.metadata().ok()?.dev());
+    fstab.lines().filter(|line| !line.trim_start().starts_with('#')).find_map(|line| {
+        let fields: Vec<_> = line.split_whitespace().collect();
+        let mount_point = fs::canonicalize(fields.get(1)?.replace(r"\040", " ")).ok()?;
+        let is_bind = fields.get(3).is_some_and(|options| options.split(',').any(|it| matches!(it, "bind" | "rbind")));
+        let is_empty =
+            path.starts_with(&mount_point) && read_device(&mount_point)? == read_device(mount_point.parent()?)?;
+        (is_empty && !is_bind).then_some(mount_point)
+    })
 }
 
 /// The files below one directory. It continues after an entry that cannot be read, and keeps the error.
@@ -92,5 +107,29 @@ impl FileListing {
     /// Returns the first error of an entry that the listing has left out.
     pub fn into_error(self) -> Option<String> {
         self.error
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_listed_mount_point_without_its_file_system_is_empty() {
+        let root = tempfile::tempdir().unwrap();
+        let mount_point = root.path().canonicalize().unwrap().join("north volume");
+        fs::create_dir_all(mount_point.join("archive")).unwrap();
+        let field = mount_point.to_str().unwrap().replace(' ', r"\040");
+        for (line, is_empty) in [
+            (format!("nas:/north\t{field}/ nfs nofail 0 0"), true),
+            (format!(" # {field} nfs"), false),
+            (format!("/srv {field} none rw,bind"), false),
+            (format!("nas:/south {field}-2 nfs"), false),
+        ] {
+            let fstab = format!("/dev/sda1 / ext4 defaults\n\n{line}\n");
+            let expected = is_empty.then(|| mount_point.clone());
+            assert_eq!(find_empty_mount_point(&mount_point.join("archive"), &fstab), expected, "{line}");
+        }
+        assert_eq!(find_empty_mount_point(Path::new("/proc/sys"), "proc /proc proc defaults"), None);
     }
 }

@@ -82,6 +82,7 @@ pub struct HiddenPacks {
     hidden: Vec<OpenDirectory>,
     /// The claim for which [`Self::review_links`] has succeeded.
     reviewed_claim_id: Option<String>,
+    is_failing: bool,
 }
 
 impl HiddenPacks {
@@ -92,17 +93,13 @@ impl HiddenPacks {
             current: None,
             hidden: Vec::new(),
             reviewed_claim_id: None,
+            is_failing: false,
         }
     }
 
-    /// Takes the pinned `bucket` of each successful attempt to connect, and copies the hidden packs into it. Returns why
-    /// some could not be copied; the next call tries those again.
-    pub fn follow_location(
-        &mut self,
-        bucket: &Bucket,
-        claim_id: &str,
-        store: &Store,
-    ) -> Result<Option<String>, BucketError> {
+    /// Takes the pinned `bucket` of each successful attempt to connect, and copies the hidden packs into it. The next
+    /// call repeats a copy that fails. Meanwhile those payloads count as missing, and peers supply them.
+    pub fn follow_location(&mut self, bucket: &Bucket, claim_id: &str, store: &Store) -> Result<(), BucketError> {
         let next = OpenDirectory::new(bucket, claim_id, &self.used_directories)?;
         self.hidden.extend(std::mem::replace(&mut self.current, next).filter(|previous| previous.claim_id != claim_id));
         let mut last_error = None;
@@ -112,7 +109,12 @@ impl HiddenPacks {
             self.reviewed_claim_id = result.is_ok().then(|| claim_id.into());
             last_error = last_error.or(result.err());
         }
-        Ok(last_error.map(|error| format!("cannot copy the packs beneath the archive's mount: {error:#}")))
+        if !std::mem::replace(&mut self.is_failing, last_error.is_some())
+            && let Some(error) = last_error
+        {
+            tracing::error!("cannot copy the packs beneath the archive's mount; retrying: {error:#}");
+        }
+        Ok(())
     }
 
     /// Deletes the links to deleted packs, and replaces those of other claims by copies in `target`.

@@ -86,14 +86,16 @@ impl Archive {
         let mut number = 0;
         loop {
             let capacity = self.store.measure_capacity();
-            if capacity.used_bytes as f64 <= self.settings.local_share * capacity.capacity_bytes as f64 {
+            if self.reader.is_location_failing()
+                || capacity.used_bytes as f64 <= self.settings.local_share * capacity.capacity_bytes as f64
+            {
                 return Ok(());
             }
             let Some(pack) = self.store.find_releasable_pack_after(number)? else { return Ok(()) };
             number = pack.number;
             // The scrub retries a pack that could not be read.
             if pack.failure_count == 0 && self.check_pack(&pack)? == PackCondition::Intact {
-                self.store.release_pack(pack.number)?;
+                self.release_pack(pack.number)?;
             }
         }
     }

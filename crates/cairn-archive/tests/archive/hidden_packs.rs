@@ -10,11 +10,23 @@ use crate::support::*;
 
 #[test]
 fn a_station_that_is_stopped_during_the_mount_keeps_the_payloads_that_it_hides() {
+    check_mount_while_stopped(&[]);
+}
+
+#[test]
+#[should_panic(expected = "the packs beneath the mount are lost")]
+fn a_stopped_station_that_cannot_link_its_packs_keeps_the_payloads_that_a_mount_hides() {
+    check_mount_while_stopped(&["/dev/null/bundle".into()]);
+}
+
+/// The last of `other_directories`, if any, is the bundle.
+fn check_mount_while_stopped(other_directories: &[std::path::PathBuf]) {
     let (root, disk) = (tempfile::tempdir().unwrap(), Disk::new(STATION));
     let [mount_point, volume, hidden] = ["archive", "volume", "hidden"].map(|name| root.path().join(name));
     [&mount_point, &volume].into_iter().for_each(|path| fs::create_dir(path).unwrap());
     connect_directory(&Disk::new(STATION), &volume, "north").unwrap().pack_separately(0..3);
-    let settings = ArchiveSettings { binding_directories: vec![root.path().into()], ..create_settings("north") };
+    let binding_directories = [&[root.path().into()], other_directories].concat();
+    let settings = ArchiveSettings { binding_directories, ..create_settings("north") };
     let station = connect_with_settings(&disk, &mount_point, settings.clone()).unwrap();
     station.pack_separately(3..5);
     station.check_samples(3..5);
@@ -61,8 +73,7 @@ fn an_unreadable_hidden_pack_blocks_neither_the_archive_nor_the_other_hidden_pac
     fs::rename(&path, &moved_path).unwrap();
     std::os::unix::fs::symlink(&path, &path).unwrap();
 
-    let error = station.archive.connect_location().unwrap().expect("the error of the hidden pack");
-    assert!(error.contains(names[0].as_ref()), "{error}");
+    assert_eq!(station.archive.connect_location().unwrap(), None);
     station.archive.synchronize_index().unwrap();
     station.verify_packs().unwrap();
     station.check_samples([0, 1, 2, 4]);

@@ -281,3 +281,26 @@ fn a_pack_that_is_gone_after_an_outage_is_never_announced_as_readable() {
     station.archive.check_due_packs().unwrap();
     assert_eq!(list_corrupted(&disk), [1]);
 }
+
+#[test]
+fn no_local_copy_is_freed_until_the_end_of_an_outage_is_announced() {
+    let (disk, objects) = (Disk::new(STATION), create_objects());
+    let station = Station::open(&disk, &objects);
+    station.pack_separately([0]);
+    drop(station);
+    let settings = ArchiveSettings { local_share: 0.9, ..create_settings("station") };
+    let station = Station::open_unconnected(&disk, &objects, settings);
+    station.connect_archive().unwrap();
+    station.pack_separately([1]);
+    drop(station);
+    let station = Station::open(&disk, &objects);
+    objects.set_faults(|| Fault::RequestLost);
+    station.archive.probe_location(std::time::Duration::ZERO).unwrap_err();
+    objects.set_faults(|| Fault::None);
+    station.archive.release_packs().unwrap();
+    assert_eq!(list_announcements(&disk).pop(), Some(Unreadable::AllExcept(create_set([1]))));
+    station.check_samples([1]);
+    station.archive.connect_location().unwrap();
+    station.archive.release_packs().unwrap();
+    assert_eq!(station.store.get_used_bytes(), 0);
+}

@@ -2,41 +2,70 @@
 //!
 //! Times are exported as ages on the station's clock, so alert rules do not depend on the clock of Prometheus.
 
+use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 
 use cairn_client::{FleetNode, Health, HealthDetails, Role};
 use cairn_core::status::ArchiveProgress;
 use cairn_model::Timestamp;
-use cairn_model::alias::AliasSet;
+use cairn_model::alias::{AliasSet, EncodedAliasSet};
 use cairn_model::fleet::NodeId;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
+use prost::Message as _;
 
 use crate::Snapshot;
+use crate::fleet::files::replace_file;
 
 type NodeLabels = [(&'static str, String); 2];
 
+const LAG_FILE: &str = "replication-lag";
+
+/// The content of [`LAG_FILE`].
+#[derive(prost::Message)]
+struct StoredLag {
+    #[prost(message, required, tag = "1")]
+    unreplicated: EncodedAliasSet,
+    #[prost(int64, tag = "2")]
+    observed_at: Timestamp,
+}
+
 /// Bounds from below how long a saved observation has been missing at some station.
-#[derive(Default)]
 pub struct ReplicationLag {
+    path: PathBuf,
     /// What was unreplicated at `observed_at`, and has been at each call since.
     unreplicated: AliasSet,
     observed_at: Timestamp,
 }
 
 impl ReplicationLag {
-    fn update_lag_ms(&mut self, now: Timestamp, unreplicated: AliasSet) -> i64 {
+    /// Without a readable file, the lag starts at 0.
+    pub fn load(data_directory: &Path) -> Self {
+        let path = data_directory.join(LAG_FILE);
+        let stored = std::fs::read(&path).ok().and_then(|bytes| StoredLag::decode(&bytes[..]).ok()).unwrap_or_default();
+        Self { path, unreplicated: stored.unreplicated.to_set().unwrap_or_default(), observed_at: stored.observed_at }
+    }
+
+    /// It may wait for the disk.
+    pub fn update_lag_ms(&mut self, now: Timestamp, unreplicated: AliasSet) -> i64 {
+        let had_lag = !self.unreplicated.is_empty();
         self.unreplicated = self.unreplicated.intersection(&unreplicated);
         if self.unreplicated.is_empty() || now < self.observed_at {
-            *self = Self { unreplicated, observed_at: now };
+            (self.unreplicated, self.observed_at) = (unreplicated, now);
+            let stored = StoredLag { unreplicated: self.unreplicated.to_encoded(), observed_at: now };
+            if (had_lag || !self.unreplicated.is_empty())
+                && let Err(error) = replace_file(&self.path, &stored.encode_to_vec())
+            {
+                tracing::warn!("{error:#}");
+            }
         }
         now - self.observed_at
     }
 }
 
-pub fn register_archive(registry: &mut Registry, progress: ArchiveProgress, lag: &mut ReplicationLag, now: Timestamp) {
+pub fn register_archive(registry: &mut Registry, progress: ArchiveProgress, lag_ms: i64) {
     let ArchiveProgress { saved_count, unsaved_count, unreplicated } = progress;
     let gauges = [
         ("saved_observations", "Observations held here that two stations have", saved_count),
@@ -45,7 +74,7 @@ pub fn register_archive(registry: &mut Registry, progress: ArchiveProgress, lag:
         (
             "replication_lag_seconds",
             "Some station has lacked a saved observation for at least this long",
-            lag.update_lag_ms(now, unreplicated) as u64 / 1000,
+            lag_ms as u64 / 1000,
         ),
     ];
     for (name, help, value) in gauges {
@@ -145,10 +174,13 @@ mod tests {
 
     #[test]
     fn lag_grows_only_while_the_same_observation_stays_unreplicated() {
-        let mut lag = ReplicationLag::default();
+        let directory = tempfile::tempdir().unwrap();
+        let mut lag = ReplicationLag::load(directory.path());
         let lags_ms = [(10, 0..0), (20, 1..3), (30, 2..5), (40, 3..6), (50, 5..6)].map(|(now, sequences)| {
             lag.update_lag_ms(now, sequences.map(|sequence| Alias { stream: StreamId(1), sequence }).collect())
         });
         assert_eq!(lags_ms, [0, 0, 10, 0, 10]);
+        let unreplicated = AliasSet::from_iter([Alias { stream: StreamId(1), sequence: 5 }]);
+        assert_eq!(ReplicationLag::load(directory.path()).update_lag_ms(60, unreplicated), 20, "after a restart");
     }
 }

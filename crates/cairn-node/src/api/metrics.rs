@@ -58,7 +58,9 @@ pub async fn get_metrics(api: Api) -> ApiResult<impl IntoResponse> {
     }
     if status.role == Role::Station {
         let progress = api.node.inspect_node(Node::compute_archive_progress).await?;
-        register_archive(&mut registry, progress, &mut api.replication_lag.lock(), api.node.now());
+        let (context, unreplicated) = (api.0.clone(), progress.unreplicated.clone());
+        let update_lag = move |_: &_| context.replication_lag.lock().update_lag_ms(context.node.now(), unreplicated);
+        register_archive(&mut registry, progress, api.node.run_on_store(update_lag).await?);
         let nodes = list_fleet_nodes(&api.node).await?;
         let first_contacts = api.node.reporter.call_driver(Driver::update_first_contacts).await?;
         register_fleet(&mut registry, &nodes, &first_contacts, &snapshot, api.node.now());

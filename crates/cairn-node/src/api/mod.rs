@@ -129,7 +129,7 @@ fn build_router(node: NodeHandle, config: &Config, certificate_expires_at: Optio
         tokens: tokens::Tokens::new(config),
         download_buffers: download::DownloadBuffers::default(),
         request_durations: metrics::create_request_durations(),
-        replication_lag: Default::default(),
+        replication_lag: fleet_metrics::ReplicationLag::load(&config.data_directory).into(),
     });
     Router::from(collect_routes())
         .fallback(async |uri: Uri| {
