@@ -163,6 +163,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Brief outages voided all receipts, and kept a station from signing](flapping-archive-stops-receipts.md)
 - [A node could not start on a full Btrfs, or rebuild its index on a full disk](full-disk-prevents-start.md)
 - [A robot said that it was full after its backlog was saved](full-flag-outlasts-backlog.md)
+- [A full robot of 0.1.0 does not upgrade by itself (open)](full-robot-of-first-release-cannot-upgrade.md)
 - [A full table stores headers that its next write deletes](full-table-flips-headers.md)
 - [A correction that is dated in the future hid a hazard](future-correction-hides-hazard.md)
 - [Ground without a cell centre had full recall, and its intent was never served](ground-without-cell-centre.md)
