@@ -195,6 +195,11 @@ impl ReceptionWriter {
         })
     }
 
+    /// Returns the error that has ended the writes. [`Self::finish`] succeeds despite it if there is a verified prefix.
+    pub fn get_error(&self) -> Option<&StoreError> {
+        self.writer.error.as_ref()
+    }
+
     /// Stores the range; after an interruption or an error, its verified prefix as cache. It fails if there is no
     /// verified chunk.
     pub fn finish(self, callback: impl WriteCallback) {

@@ -249,11 +249,9 @@ impl Reception {
         let mut block = std::mem::take(&mut self.block);
         move || {
             let mut writer = writer.unwrap_or_else(|(handle, frame)| handle.begin_reception(frame));
-            // After an error the writer ignores further bytes, and `finish` stores the verified prefix.
-            if let Ok(writer) = &mut writer
-                && let Err(error) = writer.write_bytes(&block)
-            {
-                tracing::debug!(%error, "cannot write a received block");
+            // After an error the writer ignores further bytes, and `finish` reports it.
+            if let Ok(writer) = &mut writer {
+                let _ = writer.write_bytes(&block);
             }
             block.clear();
             (writer, block)
@@ -266,8 +264,14 @@ impl Reception {
         let Self {
             handle: NodeHandle { reporter, .. }, peer, first_byte_real_us, last_byte_real_us, subscription, ..
         } = self;
-        let report_result = move |result: Result<StoredPayload, StoreError>| match result {
-            Ok(stored) => {
+        let write_error = writer.as_ref().ok().and_then(ReceptionWriter::get_error).cloned();
+        let report_result = move |result: Result<StoredPayload, StoreError>| {
+            let error = match &result {
+                Ok(stored) => write_error.filter(|_| !stored.is_complete),
+                Err(error) => Some(error.clone()),
+            };
+            // A prefix is reported before the error that has ended it.
+            if let Ok(stored) = result {
                 reporter.log_events([NodeEvent::RangeStored {
                     peer,
                     id_prefix: stored.item.id_prefix,
@@ -280,7 +284,7 @@ impl Reception {
                 }]);
                 reporter.report_event(build_stored_event(stored, Some(peer)));
             }
-            Err(error) => {
+            if let Some(error) = error {
                 // A length mismatch is the end of a pass inside the first chunk.
                 if !matches!(error, StoreError::LengthMismatch { .. }) {
                     tracing::warn!(peer = peer.0, %alias, %error, "cannot store a transfer");
@@ -290,9 +294,6 @@ impl Reception {
                 }
                 reporter.report_event(Event::StoreFailed { alias, sender: Some(peer) });
             }
-        };
-        let report_result = move |result| {
-            report_result(result);
             drop(subscription);
         };
         match writer {
