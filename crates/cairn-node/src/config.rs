@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail};
 use cairn_core::config::{Policy, Tuning};
 use cairn_model::observation::MAX_PAYLOAD_BYTES;
+use serde::de::Unexpected;
 use serde::{Deserialize, Serialize};
 use toml::de::{DeTable, DeValue};
 
@@ -276,12 +277,20 @@ impl Config {
     }
 }
 
-/// Appends each key, string and integer in `value` that is long enough to be a secret, wherever a mistake has put it.
+/// Appends each key and string in `value` that is long enough to be a secret, wherever a mistake has put it, and each number
+/// as an error message would quote it, which is in decimal.
 fn collect_secrets(value: &DeValue, secrets: &mut Vec<String>) {
     let mut add_text = |text: &str| secrets.extend((text.len() >= MIN_TOKEN_LENGTH).then(|| text.to_owned()));
     match value {
         DeValue::String(text) => add_text(text),
-        DeValue::Integer(digits) => add_text(digits.as_str()),
+        DeValue::Integer(integer) => {
+            let (digits, radix) = (integer.as_str(), integer.radix());
+            secrets.extend(i128::from_str_radix(digits, radix).map(|number| format!("`{number}`")));
+            secrets.extend(u128::from_str_radix(digits, radix).map(|number| format!("`{number}`")));
+        }
+        DeValue::Float(float) => {
+            secrets.extend(float.as_str().parse().map(|number| Unexpected::Float(number).to_string()));
+        }
         DeValue::Array(entries) => entries.iter().for_each(|entry| collect_secrets(entry.get_ref(), secrets)),
         DeValue::Table(table) => {
             table.keys().for_each(|key| add_text(key.get_ref()));
@@ -394,6 +403,23 @@ tokens = [{ secret = "0123456789abcdef", scope = "write" }]
         let text = MINIMAL.replace("\"0123456789abcdef\"", "1234567890123456789");
         let message = format!("{:#}", Config::parse(&text).unwrap_err());
         assert!(message.contains("expected a string") && !message.contains("1234567890123456789"), "{message}");
+    }
+
+    #[test]
+    fn error_does_not_quote_an_unquoted_secret_in_another_notation() {
+        for secret in [
+            "0x1234567890abcdef",
+            "0xf234567890abcdef1234567890abcdef",
+            "0o12345670123456701234",
+            "0b1011001110001111",
+            "-1_234_567_890_123_456",
+            "1234567890123456e12",
+            "12345678.90123456",
+        ] {
+            let text = MINIMAL.replace("\"0123456789abcdef\"", secret);
+            let message = format!("{:#}", Config::parse(&text).unwrap_err());
+            assert!(message.contains("expected a string") && message.contains("<secret>"), "{message}");
+        }
     }
 
     #[test]
