@@ -87,6 +87,8 @@ pub struct WrittenHeaders {
     pub omitted_kinds: u64,
     /// After `CopyPayloads` or `ListPayloads`: no omitted payload was captured later. `None` if there is none.
     pub omitted_until: Option<Timestamp>,
+    /// After `CopyPayloads`: the sole copies that the disk could not read.
+    pub unread: AliasSet,
     /// The result of `ListPayloads`.
     pub listed: AliasSet,
 }

@@ -191,7 +191,12 @@ impl Driver {
             self.received_manifest.finish_commit();
         }
         self.record_streams(&event);
+        let is_quarantine = matches!(event, Event::Corrupted { .. });
         self.node.handle_event(self.handle.now(), event);
+        if is_quarantine {
+            self.publish_catching_up();
+            self.handle.store.acknowledge_quarantine();
+        }
         let pages = self.node.poll_membership_pages();
         if !pages.is_empty() {
             pages.into_iter().for_each(|action| self.perform_action(action));
@@ -284,15 +289,19 @@ impl Driver {
         }
     }
 
+    fn publish_catching_up(&self) {
+        let is_catching_up = self.node.is_catching_up();
+        if is_catching_up != self.handle.snapshot.load().is_catching_up {
+            self.update_snapshot(|snapshot, _| snapshot.is_catching_up = is_catching_up);
+        }
+    }
+
     /// Repeats until there are none, because an action can cause further events.
     fn perform_actions(&mut self) {
         let mut actions = Vec::new();
         loop {
             self.node.poll_actions(self.handle.now(), &mut actions);
-            let is_catching_up = self.node.is_catching_up();
-            if is_catching_up != self.handle.snapshot.load().is_catching_up {
-                self.update_snapshot(|snapshot, _| snapshot.is_catching_up = is_catching_up);
-            }
+            self.publish_catching_up();
             let (comparison, latest_fix) = (self.node.get_clock_comparison(), self.node.get_latest_fix());
             let snapshot = self.handle.snapshot.load();
             if comparison != snapshot.clock_comparison || latest_fix != snapshot.latest_fix {

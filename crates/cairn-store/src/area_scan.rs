@@ -367,8 +367,8 @@ impl Store {
     }
 
     /// Verifies the headers of the items at `indexes`, and returns their keys in `scan.headers`, in order. A header that
-    /// the scan did not supply is read now, and its key is `None` if the whole payload is no longer held. A header is
-    /// verified only once, however often it is asked for.
+    /// the scan did not supply is read now, and its key is `None` if the whole payload is no longer held, or is a sole
+    /// copy whose header the disk cannot read. A header is verified only once, however often it is asked for.
     pub fn load_headers(&self, scan: &mut AreaScan, indexes: &[usize]) -> Result<Vec<Option<HeaderKey>>> {
         let AreaScan { rows, headers, .. } = scan;
         let (mut is_listed, mut unread) = (vec![false; rows.len()], Vec::new());
@@ -412,8 +412,12 @@ impl Store {
         })?;
         // What remains is deleted, follows a deleted row, or has an envelope that is damaged or too long for the index.
         for scanned in unread.into_iter().filter(|scanned| !scanned.is_verified) {
-            let envelope = self.read_envelopes([scanned.alias])?.pop().flatten();
-            let key = envelope.and_then(|envelope| insert_header(envelope.as_bytes(), scanned.id_prefix));
+            let envelope = self.read_available_envelopes([scanned.alias])?.pop().flatten();
+            let mut key = envelope.and_then(|envelope| insert_header(envelope.as_bytes(), scanned.id_prefix));
+            if key.is_none() && self.volume().unreadable.lock().contains_key(&scanned.alias) {
+                let envelope = self.read_index(|connection| find_header_envelope(connection, scanned.alias))?;
+                key = envelope.and_then(|envelope| insert_header(&envelope, scanned.id_prefix));
+            }
             scanned.set_verified_header(key);
         }
         Ok(())

@@ -80,7 +80,7 @@ impl Store {
         let (mut bytes, mut is_whole) = (Vec::new(), true);
         for alias in aliases.iter().flat_map(|word| word.iter()) {
             let envelope = match self.read_index(|connection| find_signed_envelope(connection, alias))? {
-                None => self.read_envelopes([alias])?.pop().flatten(),
+                None => self.read_available_envelopes([alias])?.pop().flatten(),
                 signed => signed,
             };
             is_whole &= envelope.inspect(|envelope| append_envelope(&mut bytes, envelope.as_bytes())).is_some();

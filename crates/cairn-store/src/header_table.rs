@@ -193,7 +193,11 @@ impl Store {
                 insertion.receive_envelopes(content)
             }
             HeaderWrite::CopyPayloads { aliases, min_captured_at } => {
-                insertion.copy_payloads(&self.read_envelopes(aliases.iter())?, min_captured_at, node);
+                let envelopes = self.read_available_envelopes(aliases.iter())?;
+                insertion.copy_payloads(&envelopes, min_captured_at, node);
+                let unread = aliases.iter().zip(&envelopes).filter(|(_, envelope)| envelope.is_none());
+                let unread: AliasSet = unread.map(|(alias, _)| alias).collect();
+                insertion.result.unread = self.load_items(&unread)?.iter().map(|item| item.alias).collect();
             }
             HeaderWrite::CopyTiles { tiles } => {
                 let aliases = self.collect_history(&tiles, &fleet, &mut insertion.result)?;

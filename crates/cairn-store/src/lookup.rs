@@ -47,12 +47,25 @@ impl Store {
 
     /// Returns the envelope of each alias, in order; `None` where the whole payload is not held.
     pub fn read_envelopes(&self, aliases: impl IntoIterator<Item = Alias>) -> Result<Vec<Option<Envelope>>> {
-        let rows: Vec<_> = self.read_index(|connection| {
-            let snapshot = connection.unchecked_transaction()?;
-            aliases.into_iter().map(|alias| find_row(&snapshot, alias)).collect()
-        })?;
-        let whole_rows = rows.into_iter().map(|row| row.filter(PayloadRow::is_whole));
+        let whole_rows = self.find_rows(aliases)?.into_iter();
         whole_rows.map(|row| row.map_or(Ok(None), |row| self.read_row_envelope(&row))).collect()
+    }
+
+    /// As [`Self::read_envelopes`], but also returns `None` for a sole copy that the disk cannot read.
+    pub fn read_available_envelopes(&self, aliases: impl IntoIterator<Item = Alias>) -> Result<Vec<Option<Envelope>>> {
+        let read_envelope = |row: Option<PayloadRow>| match row.map_or(Ok(None), |row| self.read_row_envelope(&row)) {
+            Err(error) if error.is_unreadable_record() => Ok(None),
+            result => result,
+        };
+        self.find_rows(aliases)?.into_iter().map(read_envelope).collect()
+    }
+
+    /// Returns the row of each alias, in order; `None` where the whole payload is not held.
+    fn find_rows(&self, aliases: impl IntoIterator<Item = Alias>) -> Result<Vec<Option<PayloadRow>>> {
+        self.read_index(|connection| {
+            let snapshot = connection.unchecked_transaction()?;
+            aliases.into_iter().map(|alias| Ok(find_row(&snapshot, alias)?.filter(PayloadRow::is_whole))).collect()
+        })
     }
 
     /// Returns one envelope per alias under which the whole payload of `id` is held, in arrival order.

@@ -4,10 +4,11 @@
 //! then tells the deletion from corruption.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 use std::sync::mpsc;
 
 use bytes::Bytes;
-use cairn_model::alias::Alias;
+use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::chunk::{ChunkHashes, get_chunk_indexes};
 use cairn_model::envelope::Envelope;
 use cairn_model::frame::{Frame, validate_range};
@@ -260,12 +261,37 @@ impl Store {
     /// As [`Self::start_quarantine`], after a read that failed with `error`.
     pub(crate) fn start_removal(&self, row: &PayloadRow, error: &StoreError) -> mpsc::Receiver<Result<()>> {
         let (alias, size_bytes) = (row.location.alias, row.location.size_bytes);
-        let (listener, (sender, receiver)) = (self.volume().listener.clone(), mpsc::channel());
+        let (volume, (sender, receiver)) = (self.volume().clone(), mpsc::channel());
         let is_corrupt = matches!(error, StoreError::Corrupt(_)) && (row.is_packed() || self.confirm_corruption(row));
         let change = Change::Quarantine { row: row.clone(), is_corrupt };
+        volume.quarantine_count.fetch_add(1, Ordering::SeqCst);
         self.submit_change(change, move |result| {
-            let _ = sender.send(result.map(|_| listener(Notice::Corrupted { alias, size_bytes })));
+            match result {
+                Ok(_) => (volume.listener)(Notice::Corrupted { alias, size_bytes }),
+                Err(_) => _ = volume.quarantine_count.fetch_sub(1, Ordering::SeqCst),
+            }
+            let _ = sender.send(result.map(drop));
         });
         receiver
+    }
+
+    /// Counts a removal from before any reader can miss its payload, and so before its [`Notice::Corrupted`].
+    pub fn count_quarantines(&self) -> u64 {
+        self.volume().quarantine_count.load(Ordering::SeqCst)
+    }
+
+    pub fn count_acknowledged_quarantines(&self) -> u64 {
+        self.volume().acknowledged_quarantine_count.load(Ordering::SeqCst)
+    }
+
+    /// Notes that the node has published the effects of one [`Notice::Corrupted`]. Those of an earlier opening are ignored.
+    pub fn acknowledge_quarantine(&self) {
+        let increment = |count| (count < self.count_quarantines()).then_some(count + 1);
+        let _ = self.volume().acknowledged_quarantine_count.fetch_update(Ordering::SeqCst, Ordering::SeqCst, increment);
+    }
+
+    /// Returns the sole copies whose last read failed.
+    pub fn list_unreadable_sole_copies(&self) -> AliasSet {
+        self.volume().unreadable.lock().keys().copied().collect()
     }
 }

@@ -50,6 +50,10 @@ pub struct Volume {
     pub unreadable: Mutex<BTreeMap<Alias, u64>>,
     pub retained: Mutex<RetainedRanges>,
     pub removals: RemovalLog,
+    /// The removals of corrupt or unreadable payloads that have been submitted, and not refused.
+    pub quarantine_count: AtomicU64,
+    /// See [`crate::Store::acknowledge_quarantine`].
+    pub acknowledged_quarantine_count: AtomicU64,
     space_freed: Condvar,
     freed_count: AtomicU64,
     /// Records whose hole could not be punched. They count against the quota until it can.
@@ -112,6 +116,8 @@ impl Volume {
             unreadable: Mutex::default(),
             retained: Mutex::default(),
             removals: RemovalLog::default(),
+            quarantine_count: AtomicU64::new(0),
+            acknowledged_quarantine_count: AtomicU64::new(0),
             space_freed: Condvar::new(),
             freed_count: AtomicU64::new(0),
             unpunched: Mutex::default(),

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use axum::http::StatusCode;
 use cairn_model::Timestamp;
 use cairn_model::envelope::Envelope;
-use cairn_model::fleet::Fleet;
+use cairn_model::fleet::{Fleet, Role};
 use cairn_model::grid::Position;
 
 use super::problem::{ApiError, ApiResult};
@@ -19,9 +19,31 @@ pub fn check_caught_up(snapshot: &Snapshot) -> ApiResult<()> {
     refuse_partial_listing(snapshot.is_catching_up)
 }
 
-/// Returns whether a page that has just been read may lack payloads. A snapshot shows a quarantine only later.
-pub async fn is_page_partial(node: &NodeHandle) -> ApiResult<bool> {
-    Ok(node.inspect_node(|node| node.is_catching_up()).await?)
+/// Tells whether a read of a station's index may have missed payloads. A snapshot shows a quarantine only later, whichever
+/// reader has caused it, and ceases to show it once the payload is back.
+pub struct CatchUpCheck {
+    acknowledged_quarantine_count: u64,
+    was_catching_up: bool,
+}
+
+impl CatchUpCheck {
+    /// Call it before the read.
+    pub fn start(node: &NodeHandle) -> Self {
+        // The snapshot that is taken afterwards shows these.
+        let acknowledged_quarantine_count = node.store().count_acknowledged_quarantines();
+        Self { acknowledged_quarantine_count, was_catching_up: node.get_snapshot().is_catching_up }
+    }
+
+    /// Call it after the read. It does not wait for the state machine.
+    pub fn is_read_partial(&self, node: &NodeHandle) -> bool {
+        let is_station = node.get_snapshot().fleet.get_role(node.id()) == Some(Role::Station);
+        self.was_catching_up || is_station && node.store().count_quarantines() > self.acknowledged_quarantine_count
+    }
+}
+
+/// Returns whether a page that has just been read may lack payloads.
+pub async fn is_page_partial(node: &NodeHandle, check: &CatchUpCheck) -> ApiResult<bool> {
+    Ok(check.is_read_partial(node) || node.inspect_node(|node| node.is_catching_up()).await?)
 }
 
 pub fn refuse_partial_listing(is_partial: bool) -> ApiResult<()> {

@@ -6,7 +6,7 @@ use cairn_client::{KindCoverage, KnownAmount};
 use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
 use cairn_model::completeness::{AreaMarks, Completeness, UNLIMITED_SINCE};
-use cairn_model::fleet::{NodeId, Role};
+use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::header_codec::Summary;
 use cairn_model::known_coverage::{KindAmounts, KnownCoverage, estimate_recall};
 use cairn_model::query_area::{Matcher, QueryArea};
@@ -14,7 +14,6 @@ use cairn_store::{AreaScan, Holding, ScanFilter, Store, StoreError, StoredCorrec
 
 use super::convert::{compute_age_s, convert_time, get_node_name};
 use super::matches::Matches;
-use crate::Snapshot;
 
 pub struct AnswerCoverage {
     pub by_kind: BTreeMap<String, KindCoverage>,
@@ -72,7 +71,7 @@ pub fn complete_known(
 /// Returns those of `summaries` whose payloads are held, and show that they lie beside the ground in a cell that it crosses.
 fn collect_outside_payloads(store: &Store, area: &QueryArea, summaries: &[Summary]) -> Result<AliasSet, StoreError> {
     let uncertain = summaries.iter().filter(|summary| !summary.cells.overlaps(area.inner_region()));
-    let mut envelopes = store.read_envelopes(uncertain.map(|summary| summary.alias))?;
+    let mut envelopes = store.read_available_envelopes(uncertain.map(|summary| summary.alias))?;
     let mut matcher = Matcher::new(area);
     envelopes.retain(|envelope| {
         envelope
@@ -82,16 +81,17 @@ fn collect_outside_payloads(store: &Store, area: &QueryArea, summaries: &[Summar
     Ok(envelopes.iter().flatten().map(|envelope| envelope.alias()).collect())
 }
 
-/// `snapshot` is from before the scan of `matches`, and `amounts` is indexed by kind.
+/// `is_catching_up` covers the whole scan of `matches`, and `amounts` is indexed by kind.
 pub fn build_coverage(
     node: NodeId,
-    snapshot: &Snapshot,
+    fleet: &Fleet,
+    is_catching_up: bool,
     area: &QueryArea,
     query_since: Option<Timestamp>,
     matches: &Matches,
     amounts: &[KindAmounts],
 ) -> AnswerCoverage {
-    let (fleet, now) = (&snapshot.fleet, matches.ranked_at);
+    let now = matches.ranked_at;
     let tiles: Vec<_> = area.search_region().tiles.keys().copied().collect();
     let marks = AreaMarks::new(&matches.scan.completeness, &tiles, fleet);
     let (mut by_kind, mut queried_amounts, mut has_claims) = (BTreeMap::new(), Vec::new(), true);
@@ -99,7 +99,8 @@ pub fn build_coverage(
         let kind_index = usize::from(coverage.kind.0);
         let (kind, KindAmounts { known, on_board, .. }) = (&fleet.model.kinds[kind_index], amounts[kind_index]);
         let claim = match fleet.get_role(node) {
-            Some(Role::Station) if snapshot.is_catching_up => None,
+            _ if kind.is_distinct && matches.unreadable_kinds.contains(Some(coverage.kind)) => None,
+            Some(Role::Station) if is_catching_up => None,
             Some(Role::Station) => Some(Completeness { station: node, since: UNLIMITED_SINCE, through: now }),
             _ => marks.find_completeness(coverage.kind, query_since),
         };

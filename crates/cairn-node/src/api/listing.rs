@@ -8,8 +8,8 @@ use cairn_store::{ListingFilter, Store};
 
 use super::Api;
 use super::archive::{
-    DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE, check_caught_up, convert_bbox, is_page_partial, is_retracted, parse_interval,
-    parse_numbers, parse_parameter, refuse_partial_listing,
+    CatchUpCheck, DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE, check_caught_up, convert_bbox, is_page_partial, is_retracted,
+    parse_interval, parse_numbers, parse_parameter, refuse_partial_listing,
 };
 use super::area_filter::list_area;
 use super::convert::{build_feature, list_successor_ids};
@@ -47,7 +47,7 @@ pub async fn list_observations(api: Api, Parameters(parameters): Parameters<List
     if parameters.partial != Some(true) {
         check_caught_up(&snapshot)?;
     }
-    let now = api.node.now();
+    let (now, check) = (api.node.now(), CatchUpCheck::start(&api.node));
     let read_page = move |store: &Store| {
         let cursor = parameters.cursor.map_or(Ok(0), |text| resolve_cursor(store, &text))?;
         let mut page = match &parameters.area {
@@ -74,7 +74,7 @@ pub async fn list_observations(api: Api, Parameters(parameters): Parameters<List
         })
     };
     let mut page = api.node.run_on_store(read_page).await??;
-    page.partial |= is_page_partial(&api.node).await?;
+    page.partial |= is_page_partial(&api.node, &check).await?;
     refuse_partial_listing(page.partial && parameters.partial != Some(true))?;
     Ok(api.node.run_on_store(move |_| Json(page).into_response()).await?)
 }

@@ -11,6 +11,7 @@ use cairn_model::known_coverage::{KindAmounts, KnownCoverage, UploadGap};
 use cairn_model::observation::ObservationId;
 use cairn_model::query_area::QueryArea;
 use cairn_model::ranking::{Candidates, Correction, Members, Query, Ranking};
+use cairn_model::value::KindSet;
 use cairn_store::{AreaScan, HeaderKey, Holding, ItemSink, ScanFilter, ScannedItem, Store, StoredCorrection};
 
 use super::coverage::complete_known;
@@ -35,6 +36,8 @@ pub struct Matches {
     pub ranked_at: Timestamp,
     /// The payloads that counted as deleted, although the index may still have had them.
     pub excluded_payloads: Arc<AliasSet>,
+    /// The kinds of the sole copies that are left out because the disk cannot read their headers.
+    pub unreadable_kinds: KindSet,
 }
 
 /// Pins the listed payloads. Also returns, by kind, what the fleet is known to have of the area.
@@ -48,6 +51,7 @@ pub fn find_matches(
     let earlier_deletions = node.get_snapshot().pending_deletions.clone();
     let mut excluded = AliasSet::clone(&earlier_deletions);
     let upload_gap = UploadGap::from_plan(&node.get_snapshot().plan, fleet, node.id(), now);
+    let mut unreadable_kinds = Vec::new();
     loop {
         let filter = ScanFilter {
             captured_since: query.since,
@@ -89,10 +93,17 @@ pub fn find_matches(
         match pin_and_verify(node, ranking, listed, scan, &earlier_deletions, now)? {
             Ok(mut matches) => {
                 drop_on_helper(mem::take(&mut matches.scan.rows))?;
-                return Ok((Matches { excluded_payloads: excluded.into(), ..matches }, amounts?));
+                let unreadable_kinds = unreadable_kinds.into_iter().collect();
+                return Ok((Matches { excluded_payloads: excluded.into(), unreadable_kinds, ..matches }, amounts?));
             }
             // The items that these made redundant now add value.
-            Err(missing) => excluded.insert_all(&missing),
+            Err(missing) => {
+                // An evicted payload is pending or gone, and a quarantined one is gone.
+                let unreadable =
+                    node.store().load_items(&missing.difference(&node.get_snapshot().pending_deletions))?;
+                unreadable_kinds.extend(unreadable.iter().filter_map(|item| item.kind));
+                excluded.insert_all(&missing);
+            }
         }
     }
 }
@@ -213,8 +224,8 @@ pub fn convert_corrections(corrections: &[StoredCorrection]) -> Vec<Correction> 
     corrections.iter().map(convert_correction).collect()
 }
 
-/// Pins the payloads of `ranking`, and verifies its headers. The inner error has the payloads that were evicted or
-/// quarantined after `scan`, which was read after `earlier_deletions`.
+/// Pins the payloads of `ranking`, and verifies its headers. The inner error has the payloads that are unreadable, or
+/// were evicted or quarantined after `scan`, which was read after `earlier_deletions`.
 pub fn load_matches(
     node: &NodeHandle,
     ranking: Ranking,
@@ -247,7 +258,8 @@ fn pin_and_verify(
         missing.insert(row.alias);
     }
     let keys = keys.into_iter().flatten().collect();
-    let matches = Matches { ranking, scan, keys, ranked_at, excluded_payloads: earlier_deletions.clone() };
+    let (excluded_payloads, unreadable_kinds) = (earlier_deletions.clone(), KindSet(0));
+    let matches = Matches { ranking, scan, keys, ranked_at, excluded_payloads, unreadable_kinds };
     Ok(if missing.is_empty() { Ok(matches) } else { Err(missing) })
 }
 

@@ -7,6 +7,7 @@ use cairn_model::Timestamp;
 use cairn_model::ranking::Query;
 
 use super::answer_cursor::AnswerCursor;
+use super::archive::CatchUpCheck;
 use super::connections::Connection;
 use super::convert::convert_time;
 use super::coverage::build_coverage;
@@ -46,8 +47,10 @@ fn compute_answer(context: &Context, request: &QueryRequest) -> ApiResult<Respon
     };
     let target = Target::parse(fleet, request.area.as_deref(), request.geometry.as_ref(), request.route.as_ref())?;
     let area = target.to_query_area(fleet);
+    let check = CatchUpCheck::start(node);
     let (matches, amounts) = find_matches(node, fleet, &area, &query, now)?;
-    let coverage = build_coverage(node.id(), &snapshot, &area, query.since, &matches, &amounts);
+    let is_catching_up = snapshot.is_catching_up || check.is_read_partial(node);
+    let coverage = build_coverage(node.id(), fleet, is_catching_up, &area, query.since, &matches, &amounts);
 
     let mut contact_starts =
         snapshot.plan.iter_contacts(node.id(), now, Timestamp::MAX).map(|contact| contact.start_at);
@@ -59,7 +62,7 @@ fn compute_answer(context: &Context, request: &QueryRequest) -> ApiResult<Respon
         coverage: coverage.by_kind,
         estimated_recall: coverage.estimated_recall,
         truncated: matches.ranking.is_truncated,
-        catching_up: snapshot.is_catching_up,
+        catching_up: is_catching_up,
         last_contact_at: snapshot.get_last_contact_at(now).map(convert_time),
         next_contact_at: contact_starts.find(|start_at| *start_at > now).map(convert_time),
         cursor: context.cursor_history.format_cursor(node.store(), &cursor)?,

@@ -13,4 +13,5 @@ mod read_errors;
 mod recovery;
 mod retirement;
 mod support;
+mod unreadable_headers;
 mod writes;

@@ -24,7 +24,7 @@ fn inject_eio(disk: &mut Disk, is_failing: impl Fn(Range<u64>) -> bool + Send + 
 }
 
 /// Every read of the segments fails while the returned flag is set.
-fn add_read_switch(disk: &mut Disk) -> Arc<AtomicBool> {
+pub fn add_read_switch(disk: &mut Disk) -> Arc<AtomicBool> {
     let is_failing = Arc::new(AtomicBool::new(false));
     let flag = is_failing.clone();
     inject_eio(disk, move |range| !range.is_empty() && flag.load(Ordering::SeqCst));

@@ -17,8 +17,8 @@ use super::item::{Item, build_item};
 use super::{GEOJSON, JSON, Link, Origin, format_collection_path};
 use crate::api::Api;
 use crate::api::archive::{
-    DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE, check_caught_up, convert_bbox, is_page_partial, parse_numbers, parse_parameter,
-    refuse_partial_listing,
+    CatchUpCheck, DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE, check_caught_up, convert_bbox, is_page_partial, parse_numbers,
+    parse_parameter, refuse_partial_listing,
 };
 use crate::api::cursor::{format_listing_cursor, resolve_cursor};
 use crate::api::extract::{JsonBody, Parameters, Segment};
@@ -193,8 +193,9 @@ async fn run_search(
         Ok(encode_geojson(ItemCollection { r#type, item_count, features, links }))
     };
     let _permits = api.limits.scans.admit_request().await?;
+    let check = CatchUpCheck::start(&api.node);
     let response = api.node.run_on_store(read_page).await?;
-    refuse_partial_listing(is_page_partial(&api.node).await?)?;
+    refuse_partial_listing(is_page_partial(&api.node, &check).await?)?;
     response
 }
 

@@ -1,5 +1,7 @@
 //! The difference between the answer at a cursor and the answer now.
 
+use std::sync::Arc;
+
 use cairn_model::Timestamp;
 use cairn_model::clock::is_in_future;
 use cairn_model::fleet::Fleet;
@@ -52,7 +54,12 @@ impl ChangeFinder<'_> {
     /// Returns `None` also in the rare case that a changed payload is deleted during the call.
     fn compare_answers(&self, cursor: &AnswerCursor) -> ApiResult<Option<Changes>> {
         let earlier_fleet = &cursor.rules.fleet;
-        let deletions = self.node.get_snapshot().pending_deletions.clone();
+        let mut deletions = self.node.get_snapshot().pending_deletions.clone();
+        // Otherwise each check would take these for new, fail to read them, and reset the answer.
+        let unreadable = self.node.store().list_unreadable_sole_copies().intersection(&cursor.excluded_payloads);
+        if !unreadable.is_empty() {
+            Arc::make_mut(&mut deletions).insert_all(&unreadable);
+        }
         let request = ChangeRequest {
             watched: self.watched,
             query: self.query,
