@@ -30,8 +30,8 @@ use roaring::RoaringBitmap;
 pub use self::gaps::merge_ranges;
 use self::gaps::{Gaps, find_gaps, subtract_ranges};
 use self::probe::{MissingRow, find_rows_without_records};
-pub use self::salvage::is_rebuild_unfinished;
-use self::salvage::{Salvage, check_read_timeout, finish_rebuild};
+use self::salvage::{Salvage, check_read_timeout, finish_rebuild, is_index_marked_unreadable};
+pub use self::salvage::{is_rebuild_unfinished, mark_index_unreadable};
 pub use self::triage::is_zero;
 use self::triage::{Finding, Triage};
 use crate::committer::Committer;
@@ -114,6 +114,9 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
         index_file.add_checksums()?;
         Recovery::new(config, &directory, &records, &index_file)?.recover_index(thoroughness, has_evicted)
     });
+    if let Err(error @ StoreError::IndexUnreadable(_)) = &first_result {
+        check_read_timeout(&config.directory, is_forced, error)?;
+    }
     let (recovered, rebuild_cause) = match first_result {
         Err(StoreError::IndexDamaged(cause) | StoreError::IndexUnreadable(cause)) => {
             tracing::warn!(%cause, "rebuilding the damaged index from the records");
@@ -261,7 +264,9 @@ impl<'a> Recovery<'a> {
         }
         if is_repair {
             check_consistency(&self.index.connection)
-        } else if self.config.directory.join(INDEX_FILE).metadata()?.len() <= MAX_CHECKED_INDEX_BYTES {
+        } else if self.config.directory.join(INDEX_FILE).metadata()?.len() <= MAX_CHECKED_INDEX_BYTES
+            || is_index_marked_unreadable(&self.config.directory)?
+        {
             check_structure(&self.index.connection)
         } else {
             Ok(())
@@ -276,7 +281,8 @@ impl<'a> Recovery<'a> {
         if self.adopt_whole_records(&gaps, &mut unreadable_addresses)? > 0 {
             gaps = find_gaps(&self.index.connection, records, start_address)?;
         }
-        let mut retained = self.list_absent_records()?;
+        let (mut retained, replaced) = self.list_absent_records()?;
+        retained.extend(replaced.iter().cloned());
         let findings = self.examine_gaps(&gaps, &merge_addresses(&retained), suspect_end, unreadable_addresses)?;
         if !findings.is_empty() {
             retained.extend(self.apply_findings(findings)?);
@@ -291,22 +297,33 @@ impl<'a> Recovery<'a> {
             partials.push((row, envelope));
         }
         let state = self.read_state(&partials)?;
+        retained.retain(|range| !replaced.contains(range));
         // A record that is wholly in a missing file takes no space.
         retained.retain(|range| !matches!(records.segments.find_data(range.addresses.clone()), Ok(None)));
         let unreadable = BTreeMap::new();
         Ok(Recovered { index: self.index, allocator, partials, retained, unreadable, missing_count: 0, state })
     }
 
-    /// Returns the damaged ranges that reach into a missing or truncated file, unless their payloads are held again.
-    fn list_absent_records(&self) -> Result<Vec<DamagedRange>> {
-        let (connection, mut absent) = (&self.index.connection, Vec::new());
+    /// Returns the damaged ranges that reach into a missing or truncated file, and apart from them those whose payloads
+    /// are held again. Such a file may still be restored, so one of the latter remains for each, to reserve its segment.
+    fn list_absent_records(&self) -> Result<(Vec<DamagedRange>, Vec<DamagedRange>)> {
+        let (connection, mut absent, mut replaced) = (&self.index.connection, Vec::new(), Vec::new());
+        let mut reserved_end = 0;
         for range in read_damaged_ranges(connection)? {
+            if !self.records.is_range_absent(&range.addresses)? {
+                continue;
+            }
             let row = range.alias.map(|alias| find_row(connection, alias)).transpose()?.flatten();
-            if row.is_none_or(|row| !row.is_whole()) && self.records.is_range_absent(&range.addresses)? {
+            if row.is_none_or(|row| !row.is_whole()) {
                 absent.push(range);
+            } else if let Some(segment) = self.records.list_short_segments(&range.addresses)?.pop()
+                && segment.end > reserved_end
+            {
+                reserved_end = segment.end;
+                replaced.push(range);
             }
         }
-        Ok(absent)
+        Ok((absent, replaced))
     }
 
     /// Frees `gaps`, apart from `retained_addresses`. The allocator leaves out each segment whose file lacks retained

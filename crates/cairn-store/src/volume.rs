@@ -19,6 +19,7 @@ use crate::error::{Result, StoreError};
 use crate::index::damage::DamagedRange;
 use crate::packs::PackReader;
 use crate::record::{Location, Records};
+use crate::recovery::mark_index_unreadable;
 use crate::removal_log::RemovalLog;
 use crate::retention::RetainedRanges;
 use crate::space::Allocator;
@@ -302,9 +303,20 @@ impl Volume {
         error
     }
 
-    /// Schedules a rebuild of the index if `error` shows that it is damaged.
+    /// Schedules a rebuild of the index if `error` shows that it is damaged. A media error may pass, so it only makes the
+    /// next start read the whole index.
     pub fn report_index_damage(&self, error: &StoreError) {
-        if error.is_index_damage() && self.directory.mark_index_damaged() {
+        let needs_restart = match error {
+            StoreError::IndexDamaged(_) => self.directory.mark_index_damaged(),
+            StoreError::IndexUnreadable(_) => {
+                if let Err(error) = mark_index_unreadable(&self.directory.path) {
+                    tracing::error!(%error, "cannot mark the index as unreadable");
+                }
+                true
+            }
+            _ => false,
+        };
+        if needs_restart {
             tracing::error!(%error);
             (self.listener)(Notice::IndexDamaged);
         }

@@ -7,12 +7,19 @@ use rusqlite::Connection;
 
 use super::read::read_alias_set;
 use super::row::visit_rows;
+use super::vfs::count_media_errors;
 use crate::error::{Result, StoreError};
 
 /// Reads every page, and checks that SQLite's own structures agree.
 pub fn check_structure(connection: &Connection) -> Result<()> {
+    let media_error_count = count_media_errors();
     let result: String = connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
-    if result == "ok" { Ok(()) } else { Err(StoreError::IndexDamaged(result)) }
+    match result.as_str() {
+        "ok" => Ok(()),
+        // The check reports a page that it cannot read as one of its findings.
+        _ if count_media_errors() > media_error_count => Err(StoreError::IndexUnreadable(result)),
+        _ => Err(StoreError::IndexDamaged(result)),
+    }
 }
 
 /// As [`check_structure`], and checks that the values which receipts and listings use follow from the rows of payloads.

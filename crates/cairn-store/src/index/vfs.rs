@@ -3,6 +3,7 @@
 //! SQLite has no checksums of its own, so a damaged page could otherwise change an answer or a receipt. This VFS opens
 //! files through the default one, and replaces four of their methods. A page that fails gives `SQLITE_IOERR_DATA`.
 
+use std::cell::Cell;
 use std::ffi::{CStr, c_int, c_void};
 use std::sync::OnceLock;
 use std::{io, ptr};
@@ -14,6 +15,15 @@ use super::page_checksum::{PAGE_BYTES, Page, PageState, TRAILER_BYTES, seal_page
 const VFS_NAME: &CStr = c"cairn";
 /// Replaces `SQLITE_IOERR_CORRUPTFS`, which a statement reports as `SQLITE_CORRUPT`. SQLite itself never returns this one.
 pub const MEDIA_ERROR_CODE: c_int = ffi::SQLITE_IOERR_VNODE;
+
+thread_local! {
+    static MEDIA_ERROR_COUNT: Cell<u64> = const { Cell::new(0) };
+}
+
+/// Returns how many reads of this thread have failed with [`MEDIA_ERROR_CODE`].
+pub fn count_media_errors() -> u64 {
+    MEDIA_ERROR_COUNT.get()
+}
 
 /// Follows the default VFS's own state in the memory of each open file. The file's `pMethods` points to it.
 #[repr(C)]
@@ -100,7 +110,10 @@ unsafe extern "C" fn read_file(file: *mut ffi::sqlite3_file, buffer: *mut c_void
     let code = match read_bytes() {
         // A media error may be transient, and would cost a rebuild.
         ffi::SQLITE_IOERR_CORRUPTFS => match read_bytes() {
-            ffi::SQLITE_IOERR_CORRUPTFS => MEDIA_ERROR_CODE,
+            ffi::SQLITE_IOERR_CORRUPTFS => {
+                MEDIA_ERROR_COUNT.set(count_media_errors() + 1);
+                MEDIA_ERROR_CODE
+            }
             code => code,
         },
         code => code,
@@ -178,6 +191,7 @@ mod tests {
 
     use crate::error::StoreError;
     use crate::index::INDEX_FILE;
+    use crate::index::consistency::check_structure;
     use crate::index::file::IndexFile;
     use crate::index::read::read_entries;
 
@@ -199,7 +213,8 @@ mod tests {
         let unreadable_file = File::open("/proc/self/mem").unwrap();
         // SAFETY: both descriptors are open, and the connection still owns `descriptor` afterwards.
         assert_eq!(unsafe { libc::dup2(unreadable_file.as_raw_fd(), descriptor) }, descriptor);
-        let result = read_entries(&connection);
-        assert!(matches!(result, Err(StoreError::IndexUnreadable(_))), "{result:?}");
+        for result in [read_entries(&connection).map(drop), check_structure(&connection)] {
+            assert!(matches!(result, Err(StoreError::IndexUnreadable(_))), "{result:?}");
+        }
     }
 }

@@ -3,7 +3,7 @@
 //! It is kept in the file `rebuild` from before the index is deleted until the new one is complete. A start that finds
 //! the file begins the rebuild again, so a crash during a rebuild loses nothing.
 //!
-//! A media error does not show that the control records are gone. The opening fails, until the error has lasted for
+//! A media error does not show that the index is damaged. The opening fails, until the error has lasted for
 //! [`UNREADABLE_INDEX_TIMEOUT`].
 
 use std::fs;
@@ -32,7 +32,7 @@ use crate::record::Records;
 use crate::segments::SEGMENT_BYTES;
 
 const SALVAGE_FILE: &str = "rebuild";
-/// Empty. Its modification time is that of the first of the consecutive openings that could not read the index.
+/// Empty. Its modification time is that of the first failure to read the index since the last successful opening.
 const UNREADABLE_INDEX_FILE: &str = "unreadable-index";
 const UNREADABLE_INDEX_TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -128,20 +128,30 @@ pub fn finish_rebuild(directory: &Path) -> io::Result<()> {
     Ok(())
 }
 
+pub fn is_index_marked_unreadable(directory: &Path) -> io::Result<bool> {
+    directory.join(UNREADABLE_INDEX_FILE).try_exists()
+}
+
+/// Makes the next opening read the whole index, and starts the timeout of [`check_read_timeout`].
+pub fn mark_index_unreadable(directory: &Path) -> io::Result<()> {
+    if !is_index_marked_unreadable(directory)? {
+        write_file_atomically(&directory.join(UNREADABLE_INDEX_FILE), &[])?;
+    }
+    Ok(())
+}
+
 /// Refuses the directory, unless the rebuild `is_forced` or the index has been unreadable for long enough.
 pub fn check_read_timeout(directory: &Path, is_forced: bool, cause: &dyn std::fmt::Display) -> Result<()> {
+    mark_index_unreadable(directory)?;
     let path = directory.join(UNREADABLE_INDEX_FILE);
-    if !path.try_exists()? {
-        write_file_atomically(&path, &[])?;
-    }
     let age = path.metadata()?.modified()?.elapsed().unwrap_or_else(|future| future.duration());
     let remaining = UNREADABLE_INDEX_TIMEOUT.saturating_sub(age);
     if is_forced || remaining.is_zero() {
         return Ok(());
     }
     let reason = format!(
-        "{cause}; check the disk, and start again. If the error lasts for {} s more, a start rebuilds the index without \
-         its control records; `cairn repair --rebuild-index` does that at once",
+        "{cause}; check the disk, and start again. If the error lasts for {} s more, a start rebuilds the index, without \
+         any unreadable control records; `cairn repair --rebuild-index` does that at once",
         remaining.as_secs()
     );
     Err(StoreError::from_directory(directory, reason))

@@ -1,6 +1,7 @@
 //! A failed read and a missing file prove nothing about a record: its bytes stay, and it returns when they are readable.
 
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::symlink;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -249,6 +250,64 @@ fn a_robot_writes_no_put_where_its_missing_segment_was() {
     let (store, state) = disk.restore_store();
     assert_eq!((state.custody, state.lost), (create_set(0..6), vec![]));
     check_samples(&store, 0..6);
+}
+
+#[test]
+fn a_missing_segment_stays_reserved_after_its_payloads_are_held_again() {
+    for (node, is_rebuilt) in [(ROBOT, false), (ROBOT, true), (SATELLITE, false), (STATION, false), (STATION, true)] {
+        let disk = fill_disk(node);
+        let (path, moved_path) = (disk.path().join(SEGMENT), disk.path().join("moved"));
+        fs::rename(&path, &moved_path).unwrap();
+        let store = disk.open_store();
+        (0..4).for_each(|sequence| drop(receive_sample(&store, &create_sample(sequence)).unwrap()));
+        drop(store);
+        for sequence in 4..7 {
+            if is_rebuilt {
+                mark_index_damaged(&disk);
+            }
+            let store = disk.open_store();
+            put_sample(&store, &create_sample(sequence)).unwrap();
+            assert_eq!(store.read_damage_report().unwrap().list_warnings(), Vec::<String>::new());
+            assert!(!path.exists(), "{node:?}, rebuilt: {is_rebuilt}");
+        }
+        fs::rename(&moved_path, &path).unwrap();
+        assert_eq!(repair_directory(&disk.config, false).unwrap().verified_count, 7);
+        assert_eq!((disk.restore_store().1.lost, count_quarantined_files(&disk)), (vec![], 0));
+    }
+}
+
+#[test]
+fn a_media_error_on_the_index_of_a_running_store_causes_a_restart_but_no_rebuild() {
+    let disk = fill_disk(ROBOT);
+    let store = disk.open_store();
+    let (epoch, path) = (store.read_epoch().unwrap(), disk.path().canonicalize().unwrap());
+    // A read of this file at a low offset fails with EIO.
+    let unreadable_file = fs::File::open("/proc/self/mem").unwrap();
+    let mut originals = Vec::new();
+    for entry in fs::read_dir("/proc/self/fd").unwrap().flatten() {
+        let is_index = |target| ["index.sqlite", "index.sqlite-wal"].iter().any(|name| target == path.join(name));
+        if fs::read_link(entry.path()).is_ok_and(is_index) {
+            originals.push((entry.file_name().to_str().unwrap().parse().unwrap(), -1));
+        }
+    }
+    // SAFETY: the store keeps the descriptors open, and gets its own files back before it closes them.
+    let result = unsafe {
+        for (descriptor, copy) in &mut originals {
+            *copy = libc::dup(*descriptor);
+            libc::dup2(unreadable_file.as_raw_fd(), *descriptor);
+        }
+        let result = store.load_items(&create_set(0..4));
+        for (descriptor, copy) in originals {
+            libc::dup2(copy, descriptor);
+            libc::close(copy);
+        }
+        result
+    };
+    assert!(matches!(result, Err(StoreError::IndexUnreadable(_))), "{result:?}");
+    assert_eq!(disk.notices.try_recv(), Ok(Notice::IndexDamaged));
+    drop(store);
+    assert!(disk.open_store().is_cursor_valid(epoch, 0).unwrap(), "the index was rebuilt");
+    assert!(!path.join("unreadable-index").exists());
 }
 
 #[test]
