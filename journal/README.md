@@ -221,12 +221,14 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A pack that returned with one bad byte was never read again](pack-returns-altered.md)
 - [A tiered station exceeded its quota by a third](packed-rows-exceed-quota.md)
 - [A carrier never got the whole of a payload inside which a pass had ended](partly-uploaded-payload-never-carried.md)
+- [A passing read error on the index caused a rebuild](passing-index-error-forces-rebuild.md)
 - [A paused satellite kept a claim from a shared clock lead](paused-satellite-keeps-postdated-claim.md)
 - [A docked robot's link deleted this week's plan](permanent-robot-link-deletes-plan.md)
 - [A download displaced a listed payload before two minutes](pin-ends-before-two-minutes.md)
 - [Next week's plan deleted this week's](plan-start-deletes-passes.md)
 - [A power loss beside small damage freed a put silently](power-loss-and-damage-hide-a-put.md)
 - [A pull discarded undos](pull-discards-undo.md)
+- [A station's query omitted unreadable hazards under a fresh claim](query-omits-unreadable-hazard.md)
 - [A satellite kept ranges from a station link that was already open](ranges-wait-on-open-station-link.md)
 - [A lease did not end for a robot with rare passes](rare-passes-renew-lease.md)
 - [A passing read error freed intact records](read-errors-free-intact-records.md)
@@ -236,6 +238,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [An index rebuild forgot a missing segment file](rebuild-forgets-missing-segment.md)
 - [Receipts for payloads that a station cannot read](receipts-in-an-outage.md)
 - [Copying the bundle again changed a store's nonce and broke its lock](recopied-bundle-changes-store-identity.md)
+- [A missing segment file was written again once its payloads were back](refetch-frees-missing-segment.md)
 - [A node refused the only peers that had the manifest which admits them](refused-peer-has-later-manifest.md)
 - [Local copies were freed during an outage, and their receipts counted](release-during-outage.md)
 - [A removed token passed while the disk was slow](removed-token-on-slow-disk.md)
@@ -304,9 +307,11 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [The undoing of an old correction's retraction did not reach robots](undone-correction-misses-history.md)
 - [A lost sole copy raised no alert if its record's head was destroyed](unidentified-loss-raises-no-alert.md)
 - [A pack below the mount point](unmount-during-upload.md)
+- [An unquoted hexadecimal secret was logged in decimal](unquoted-secret-is-logged-in-decimal.md)
 - [A station that had not read its archive passed as whole](unread-archive-passes-as-whole.md)
 - [One failed read of the archived manifest](unread-archived-manifest.md)
 - [A log pipe that nobody read stopped all links](unread-log-pipe-stops-saving.md)
+- [One unreadable put made every query of its area fail](unreadable-put-fails-all-queries.md)
 - [A passing read error left a false loss in the status](unreadable-zeros-stay-listed-as-lost.md)
 - [A peer whose writes failed kept every put from all other links](unwritable-peer-blocks-uploads.md)
 - [A station that could not write a payload presented its archive as whole](unwritten-payload-is-not-missing.md)
@@ -318,3 +323,4 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A watch missed an entry that returned when a chain of corrections broke](watch-misses-broken-correction-chain.md)
 - [A watch without a cursor skipped changes when it was retried](watch-retry-skips-changes.md)
 - [Two nodes with a working path never linked](working-path-never-links.md)
+- [A write error inside a payload was ignored](write-error-inside-payload.md)
