@@ -152,7 +152,7 @@ impl Node {
                 role.handle_request(services, request, Request::ChangeBudget(change))
             }
             Event::OperatorRecordsPublished { request, records } => self.publish_operator_records(request, &records),
-            Event::HeadersWritten { id, result } => services.headers.finish_write(id, result, now),
+            Event::HeadersWritten { id, result } => headers::finish_write(services, role, id, result),
             Event::HeadersSent { peer } => headers::resume_link(services, peer),
             Event::Pinned { aliases } => services.eviction.pin_payloads(aliases, now),
             Event::FleetChanged { fleet } => self.change_fleet(fleet),

@@ -210,6 +210,9 @@ pub struct EncodedHoldings {
     pub block_lengths: Vec<u32>,
     #[prost(bytes = "bytes", tag = "3")]
     pub blocks: Bytes,
+    /// If a target excludes the kinds that the robot's manifest lacks: how many kinds that has. Release 0.3.0 ignores it.
+    #[prost(uint32, optional, tag = "4")]
+    pub kind_count: Option<u32>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

@@ -2,6 +2,7 @@
 
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::header_codec::GROUPED_HEADER_FORMAT;
+use cairn_model::header_storage::WrittenHeaders;
 
 use crate::contacts::list_served_robots;
 use crate::context::Context;
@@ -10,6 +11,7 @@ use crate::headers::{PayloadSource, merge_history_tiles};
 use crate::inventory::StoredRange;
 use crate::planner::score::is_hazard;
 use crate::planner::strategy::get_strategy;
+use crate::role::{InventoryChange, RoleHandler};
 use crate::services::Services;
 
 fn uses_groups(context: &Context) -> bool {
@@ -54,6 +56,17 @@ pub fn apply_manifest(services: &mut Services, has_retired_payloads: bool) {
     let Services { context, inventory, headers, .. } = services;
     if headers.set_fleet(context.fleet(), inventory.held()) && has_retired_payloads {
         headers.record_unlisted_payloads();
+    }
+}
+
+/// See [`crate::driver::Event::HeadersWritten`]. New headers displace cached payloads.
+pub fn finish_write(services: &mut Services, role: &mut dyn RoleHandler, id: u32, result: Option<WrittenHeaders>) {
+    let Services { context, inventory, headers, .. } = services;
+    let previous_bytes = headers.get_excess_bytes();
+    headers.finish_write(id, result, context.now);
+    inventory.set_header_bytes(headers.get_excess_bytes());
+    if headers.get_excess_bytes() > previous_bytes && inventory.get_shortfall_bytes(0) > 0 {
+        role.handle_inventory_change(services, InventoryChange::CapacityChanged);
     }
 }
 

@@ -7,7 +7,7 @@ use cairn_model::Timestamp;
 use cairn_model::fleet::Fleet;
 use cairn_model::grid::{CellMask, Region, TILE_CELL_COUNT, Tile};
 use cairn_model::item::Item;
-use cairn_model::record_body::{Demand, EncodedTarget, Forecast, decode_region, encode_region};
+use cairn_model::record_body::{Demand, EncodedHoldings, EncodedTarget, Forecast, decode_region, encode_region};
 use cairn_model::value::KindSet;
 use prost::Message;
 use smallvec::SmallVec;
@@ -176,7 +176,11 @@ pub fn build_forecast(
         descriptions.extend(changes);
     }
     let blocks = descriptions.into_iter().map(|(tile, description)| (tile, description.block));
-    Forecast { targets: encoded_targets, holdings: encode_holdings(blocks) }
+    let kind_count = fleet.model.kinds.len();
+    let excludes_newer_kinds = targets.iter().any(|target| !target.kinds.contains_index(kind_count));
+    let holdings =
+        EncodedHoldings { kind_count: excludes_newer_kinds.then_some(kind_count as u32), ..encode_holdings(blocks) };
+    Forecast { targets: encoded_targets, holdings }
 }
 
 /// Returns the value of everything that `index` has in `region`.

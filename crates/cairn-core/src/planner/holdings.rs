@@ -81,7 +81,12 @@ pub fn encode_holdings(blocks: impl Iterator<Item = (Tile, Vec<u8>)>) -> Encoded
         block_lengths.push(block.len() as u32);
         bytes.extend(block);
     }
-    EncodedHoldings { tiles: GridIndexList::new(tiles.into_iter()), block_lengths, blocks: bytes.into() }
+    EncodedHoldings {
+        tiles: GridIndexList::new(tiles.into_iter()),
+        block_lengths,
+        blocks: bytes.into(),
+        kind_count: None,
+    }
 }
 
 /// The levels in a robot's forecast.
@@ -92,6 +97,8 @@ pub struct Holdings {
     blocks: Bytes,
     /// That of the moment at which the robot wrote them.
     scale: LevelScale,
+    /// See [`EncodedHoldings::kind_count`].
+    kind_count: Option<u32>,
 }
 
 impl Holdings {
@@ -101,7 +108,7 @@ impl Holdings {
             Some(*end)
         });
         let tiles = encoded.tiles.iter().flat_map(GridIndexList::iter).map(Tile).zip(ends).collect();
-        Self { tiles, blocks: encoded.blocks, scale }
+        Self { tiles, blocks: encoded.blocks, scale, kind_count: encoded.kind_count }
     }
 
     fn get_block(&self, tile: Tile) -> Option<&[u8]> {
@@ -113,6 +120,9 @@ impl Holdings {
     /// Raises `levels_by_kind`, which are on `scale`, to what the robot holds in `tile`. A malformed block counts up to
     /// its first error, and one that has a kind which this node does not know, up to that kind.
     pub fn raise_levels(&self, levels_by_kind: &mut [TileLevels], tile: Tile, scale: &LevelScale) {
+        // The robot sends a new forecast once it has the manifest with these kinds.
+        let newer_kinds = self.kind_count.and_then(|count| levels_by_kind.get_mut(count as usize..));
+        newer_kinds.unwrap_or_default().as_flattened_mut().fill(u8::MAX);
         let mut reader = BitReader::new(self.get_block(tile).unwrap_or_default());
         while self.read_section(&mut reader, levels_by_kind, scale).is_some() {}
     }

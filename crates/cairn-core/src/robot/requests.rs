@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cairn_model::fleet::Fleet;
 use cairn_model::grid::{Cell, Region, Tile};
+use cairn_model::value::KindSet;
 use prost::Message as _;
 use rustc_hash::FxHashSet;
 
@@ -52,10 +53,12 @@ fn list_occupied_areas(services: &Services, intents: &Intents) -> Vec<OccupiedAr
 /// Returns a target for the distinct kinds of each area that the robot is in. It sees the rest of the ground itself.
 pub fn list_occupied_targets(services: &Services, intents: &Intents) -> Vec<Target> {
     let context = &services.context;
+    // A kind that a newer manifest adds may be distinct too.
+    let newer_kinds = u64::MAX.unbounded_shl(context.fleet().model.kinds.len() as u32);
     let to_target = |area: OccupiedArea| Target {
         area: area.index,
         region: Some(area.region),
-        kinds: context.fleet().model.get_distinct_kinds(),
+        kinds: KindSet(context.fleet().model.get_distinct_kinds().0 | newer_kinds),
         timing: EntryTiming {
             probability: context.tuning().occupied_demand,
             delay_s: EXPECTED_STAY_S,

@@ -78,6 +78,27 @@ fn selection_orders_by_gain_per_byte_and_omits_what_adds_nothing() {
 }
 
 #[test]
+fn a_forecast_for_some_kinds_excludes_those_that_a_newer_manifest_adds() {
+    use cairn_model::value::{Kind, KindSet};
+    let (fleet, cells) = (create_fleet(), create_scans(&[(0.0, 0.0, 0.5, 1)])[0].cells.clone());
+    let (mut newer, (tile, offset)) = (cairn_model::fleet::Fleet::clone(&fleet), cells.iter().next().unwrap().split());
+    newer.model.kinds.extend(["crack", "slump"].map(|name| Kind::new(name, 1.0, 3600.0)));
+    for (kinds, expected_level) in [(KindSet::ALL, 0), (KindSet(1), u8::MAX)] {
+        let timing = EntryTiming { probability: 1.0, delay_s: 3600.0, ..EntryTiming::default() };
+        let target =
+            Target { area: None, region: Some(Arc::new(cells.iter().collect())), kinds, timing, is_predicted: false };
+        let forecast = build_forecast(&[target], &TileIndex::default(), &fleet, usize::MAX, START);
+        let demand = Demand { issued_at: START, forecast: forecast.encode_to_vec().into(), ..Default::default() };
+        let (demand, scale) =
+            (RobotDemand::new(&demand, &newer), crate::planner::level::LevelScale::new(&newer, START));
+        let mut need = crate::planner::need::TileNeed::new(scale, newer.model.kinds.len());
+        demand.describe_need(&mut need, tile, demand.iter_weights(tile, 0.0));
+        let levels = Vec::from_iter(need.levels.iter().map(|levels| levels[usize::from(offset)]));
+        assert_eq!((levels[0], &levels[levels.len() - 2..]), (0, &[expected_level; 2][..]));
+    }
+}
+
+#[test]
 fn selection_skips_what_exceeds_the_budget() {
     let scans = [(0.0, 0.0, 1.0, 500), (900.0, 0.0, 0.9, 500), (1800.0, 0.0, 0.1, 100)];
     assert_eq!(select_sequences(&scans, &[], 700_000), [0, 2]);

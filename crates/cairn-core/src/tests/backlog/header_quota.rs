@@ -12,7 +12,6 @@ use crate::driver::{Action, Event};
 use crate::tests::harness::*;
 
 #[test]
-#[should_panic(expected = "headers displaced no payload")]
 fn headers_displace_the_cache_of_a_full_robot() {
     let mut robot = Harness::new(SECOND_ROBOT);
     robot.config = NodeConfig { storage_bytes: 20_000_000, ..robot.config };
