@@ -337,4 +337,7 @@ pub struct StoredDownloads {
     pub is_overridden: bool,
     #[prost(uint64, optional, tag = "8")]
     pub bytes_per_day: Option<u64>,
+    /// When `received_bytes` began to count. It is on another day than `updated_at` while the clock is set back.
+    #[prost(int64, optional, tag = "9")]
+    pub started_at: Option<Timestamp>,
 }

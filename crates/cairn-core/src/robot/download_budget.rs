@@ -85,14 +85,17 @@ impl DownloadBudget {
         DAY_MS - now.saturating_sub(self.config.day_starts_at).rem_euclid(DAY_MS)
     }
 
-    /// Returns the state at `now`. A clock that steps back starts no new day.
+    /// Returns the state at `now`. A clock that steps back starts no new day, and neither does its correction.
     fn compute_state(&self, now: Timestamp) -> StoredDownloads {
         let mut state = StoredDownloads { updated_at: now, ..self.state };
         let elapsed_ms = now.saturating_sub(self.state.updated_at).max(0);
         let limit_bytes = self.get_limit().unwrap_or(0) as f64;
         state.credit_bytes += limit_bytes * elapsed_ms as f64 / DAY_MS as f64;
         state.credit_bytes = state.credit_bytes.min(limit_bytes * CREDIT_SHARE * MAX_CREDIT_STEP_COUNT);
-        if self.get_day_index(now) > self.get_day_index(self.state.updated_at) {
+        let [day_index, previous_index] = [now, self.state.updated_at].map(|time| self.get_day_index(time));
+        let started_at = *state.started_at.get_or_insert(self.state.updated_at);
+        if day_index > previous_index && day_index != self.get_day_index(started_at) {
+            state.started_at = Some(now);
             state.previous_bytes = std::mem::take(&mut state.received_bytes);
             state.previous_control_bytes = std::mem::take(&mut state.control_bytes);
         }
@@ -271,6 +274,23 @@ mod tests {
         assert_eq!(budget.compute_available_bytes(now, now), 0);
         assert_eq!(budget.compute_available_bytes(now - DAY_MS, now - DAY_MS), 0);
         assert_eq!(budget.compute_price(1e6, now), f32::INFINITY);
+    }
+
+    #[test]
+    fn the_correction_of_a_clock_step_does_not_renew_the_budget_and_a_later_day_does() {
+        let now = START_AT + HOUR_MS;
+        for step_ms in [-2 * HOUR_MS, -1000 * DAY_MS] {
+            let mut budget = DownloadBudget::new(CONFIG, None, now);
+            spend_available(&mut budget, now, now);
+            budget.record_traffic(Traffic::Control, 1, now + step_ms, now + step_ms);
+            let budget = DownloadBudget::new(CONFIG, Some(budget.to_stored()), now);
+            assert_eq!(budget.compute_available_bytes(now, now), 0);
+            assert!(budget.compute_available_bytes(now + DAY_MS, now + DAY_MS) > LIMIT_BYTES / 2);
+        }
+        // A clock that was far ahead withholds no later day.
+        let mut budget = DownloadBudget::new(CONFIG, None, now + 1000 * DAY_MS);
+        spend_available(&mut budget, now, now);
+        assert!(budget.compute_available_bytes(now + DAY_MS, now + DAY_MS) > LIMIT_BYTES / 2);
     }
 
     #[test]
