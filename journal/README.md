@@ -117,6 +117,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A clash of enrolments withheld an unrelated retraction](clash-withholds-retraction.md)
 - [A corrected clock confirmed an intent that no station had heard of](clock-correction-confirms-intent.md)
 - [A step back of the clock extended a dead satellite's lease](clock-step-extends-renewed-lease.md)
+- [The correction of a clock renewed the download budget](clock-step-renews-budget.md)
 - [A carrier that could not deliver kept an upload for ever](confirmation-is-not-progress.md)
 - [A corrected clock made a linked node look silent](corrected-clock-makes-node-look-silent.md)
 - [After a step back of its clock, a sender resent nothing on a lasting link](corrected-clock-stops-resends.md)
@@ -170,11 +171,13 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A stored group of headers kept its old index of a kind](group-keeps-kind-index.md)
 - [A claim of history skipped the old members of a grown block](grown-block-escapes-history.md)
 - [The handshake jammed a pass that was far slower than published](handshake-jams-slow-pass.md)
+- [New headers took a robot with a full cache over its quota](headers-exceed-quota.md)
 - [Later intents kept the next valley's old hazards away](history-limit-starves-intent.md)
 - [Import and export succeeded without the data](import-and-export-succeed-without-data.md)
 - [Import succeeded without an unmounted disk, and without known losses](import-ignores-absent-disk-and-known-losses.md)
 - [A read error during a statement discarded the control records](index-read-error-counts-as-damage.md)
 - [`half_life_s = inf` stopped `plan publish`](infinite-half-life.md)
+- [An intent's `kinds` admitted a kind that the robot had not heard of](intent-kinds-admit-newer-kind.md)
 - [The Rust client sent requests for an intent named `.` to another resource](intent-named-dot.md)
 - [An interrupted enrolment reserved names without bundles](interrupted-enrolment.md)
 - [A pull whose output failed lost the directory's plan](interrupted-pull-loses-plan.md)
