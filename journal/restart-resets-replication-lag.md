@@ -6,7 +6,8 @@
 
 **Cause.** The unreplicated observations, and the time when they were first seen, were only in memory.
 
-**Fix.** The station keeps both in `replication-lag`.
+**Fix.** The station keeps both in `replication-lag`. That alone failed on real processes: the first scrape can precede the latest receipts of a peer, and
+saw nothing unreplicated. The stored values therefore last until a scrape sees an unreplicated observation, or no unsaved one.
 
 **Test.** `fleet_metrics::tests` in cairn-node; `tests/cases/restart_resets_replication_lag.py`.
 

@@ -35,6 +35,8 @@ struct StoredLag {
 /// Bounds from below how long a saved observation has been missing at some station.
 pub struct ReplicationLag {
     path: PathBuf,
+    /// The other fields are still those of the file.
+    is_restored: bool,
     /// What was unreplicated at `observed_at`, and has been at each call since.
     unreplicated: AliasSet,
     observed_at: Timestamp,
@@ -45,11 +47,21 @@ impl ReplicationLag {
     pub fn load(data_directory: &Path) -> Self {
         let path = data_directory.join(LAG_FILE);
         let stored = std::fs::read(&path).ok().and_then(|bytes| StoredLag::decode(&bytes[..]).ok()).unwrap_or_default();
-        Self { path, unreplicated: stored.unreplicated.to_set().unwrap_or_default(), observed_at: stored.observed_at }
+        Self {
+            path,
+            is_restored: true,
+            unreplicated: stored.unreplicated.to_set().unwrap_or_default(),
+            observed_at: stored.observed_at,
+        }
     }
 
     /// It may wait for the disk.
-    pub fn update_lag_ms(&mut self, now: Timestamp, unreplicated: AliasSet) -> i64 {
+    pub fn update_lag_ms(&mut self, now: Timestamp, unreplicated: AliasSet, unsaved_count: u64) -> i64 {
+        // After a start, an observation counts as unsaved until a peer has sent its latest receipts again.
+        self.is_restored &= unreplicated.is_empty() && unsaved_count > 0;
+        if self.is_restored {
+            return 0;
+        }
         let had_lag = !self.unreplicated.is_empty();
         self.unreplicated = self.unreplicated.intersection(&unreplicated);
         if self.unreplicated.is_empty() || now < self.observed_at {
@@ -177,10 +189,11 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let mut lag = ReplicationLag::load(directory.path());
         let lags_ms = [(10, 0..0), (20, 1..3), (30, 2..5), (40, 3..6), (50, 5..6)].map(|(now, sequences)| {
-            lag.update_lag_ms(now, sequences.map(|sequence| Alias { stream: StreamId(1), sequence }).collect())
+            lag.update_lag_ms(now, sequences.map(|sequence| Alias { stream: StreamId(1), sequence }).collect(), 0)
         });
         assert_eq!(lags_ms, [0, 0, 10, 0, 10]);
         let unreplicated = AliasSet::from_iter([Alias { stream: StreamId(1), sequence: 5 }]);
-        assert_eq!(ReplicationLag::load(directory.path()).update_lag_ms(60, unreplicated), 20, "after a restart");
+        let mut lag = ReplicationLag::load(directory.path());
+        assert_eq!([lag.update_lag_ms(55, AliasSet::new(), 1), lag.update_lag_ms(60, unreplicated, 0)], [0, 20]);
     }
 }

@@ -58,8 +58,10 @@ pub async fn get_metrics(api: Api) -> ApiResult<impl IntoResponse> {
     }
     if status.role == Role::Station {
         let progress = api.node.inspect_node(Node::compute_archive_progress).await?;
-        let (context, unreplicated) = (api.0.clone(), progress.unreplicated.clone());
-        let update_lag = move |_: &_| context.replication_lag.lock().update_lag_ms(context.node.now(), unreplicated);
+        let (context, unreplicated, unsaved_count) =
+            (api.0.clone(), progress.unreplicated.clone(), progress.unsaved_count);
+        let update_lag =
+            move |_: &_| context.replication_lag.lock().update_lag_ms(context.node.now(), unreplicated, unsaved_count);
         register_archive(&mut registry, progress, api.node.run_on_store(update_lag).await?);
         let nodes = list_fleet_nodes(&api.node).await?;
         let first_contacts = api.node.reporter.call_driver(Driver::update_first_contacts).await?;
