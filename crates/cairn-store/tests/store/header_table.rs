@@ -169,8 +169,8 @@ fn a_copy_of_history_has_a_correction_whose_id_is_retracted() {
     fleet.retractions.id_prefixes.insert(correction.envelope.id().to_prefix());
     store.set_fleet(Arc::new(fleet));
     [hazard, correction].iter().for_each(|sample| _ = receive_sample(&store, sample).unwrap());
-    write_headers(&store, HeaderWrite::CopyTiles { tiles: vec![get_cell().split().0] });
-    assert_eq!(list_stored_sequences(&store), [0, 1]);
+    let written = write_headers(&store, HeaderWrite::CopyTiles { tiles: vec![get_cell().split().0] });
+    assert_eq!(written.headers, [get_key(0).to_word(0b11)]);
 }
 
 #[test]
