@@ -47,6 +47,8 @@ Seconds to the first payload, on real processes at speed 1 and a load average ab
 | 2 Mbit/s with 30% unpublished loss, 48 passes: worst | 3 | 7 | 10 |
 | The same with 45%: passes over 20 s, of 48 | 1 | 1 | 0 |
 
+[A window of one packet](upload-buries-first-reply.md) came after these runs. With it, daemons in one process at 4.8 kbit/s took 16.4 s, and 20.2 s if the pass opened 3 s late.
+
 **Not fixed.** Below about 4.5 kbit/s of a much higher published rate, three datagrams in 6.6 s still jam the link.
 
 **Cost.** A lost first datagram is repeated after 2.25 s, where 0.3.0 took 0.08 s, and a lost answer after 6.6 s. A pass that opens late waits up to 4.4 s for a dial.

@@ -63,6 +63,23 @@ async fn new_plan_reaches_a_robot_whose_plan_has_absurd_values() {
     }
 }
 
+/// QUIC uses the shorter of the two idle timeouts, which is the station's, while the satellite's own plan paces it.
+#[tokio::test]
+async fn link_stays_open_while_only_the_dialer_takes_it_for_very_slow() {
+    let contact = Contact { is_half_duplex: true, ..build_contact(SATELLITE, STATIONS[0], 0..DAY_S) };
+    let mut network = Network::create(&NODES[..4], &[contact], 1.0);
+    network.operator.set_plan(&[Contact { rate_ab_bps: 2400, rate_ba_bps: 2400, ..contact }]).unwrap();
+    let [satellite, station] = [SATELLITE, STATIONS[0]].map(|node| network.start_node(node));
+    let slow_number = satellite.handle().get_snapshot().plan_number;
+    network.operator.set_plan(&[contact]).unwrap();
+    station.handle().publish_operator_records(network.operator.list_records()).await.unwrap();
+    network.start_clock(&[]);
+    wait_until("the plan is replaced", async || satellite.handle().get_snapshot().plan_number > slow_number).await;
+    // The new plan closes the first link.
+    let link_count = count_opened_links(&network, STATIONS[0]);
+    assert!(link_count <= 2, "link_count {link_count}");
+}
+
 #[tokio::test]
 async fn robot_without_an_address_may_fill_a_long_round_trip() {
     // The round trip of 10 s holds 2.5 MB.

@@ -118,17 +118,19 @@ async fn handshake_does_not_jam_a_link_at_a_hundredth_of_its_published_rate() {
     tokio::join!(upload(false), upload(true));
 }
 
+/// The pass starts after the clock. One from second 0 would be dialed earlier, and so open late by the set-up's duration.
 async fn check_first_payload(rate_bps: f64) {
-    let mut network = Network::create(&NODES[..4], &[build_contact(ROBOT, SATELLITE, 0..DAY_S)], 1.0);
+    let mut network = Network::create(&NODES[..4], &[build_contact(ROBOT, SATELLITE, 2..DAY_S)], 1.0);
     for (sender, receiver) in [(ROBOT, SATELLITE), (SATELLITE, ROBOT)] {
         network.emulator.override_link(sender, receiver, |link| link.rate_factor = rate_bps / 2e6);
     }
     let [robot, _satellite] = start_pair(&network);
     put_observation(robot.handle(), 1, 1000).await.unwrap();
     network.start_clock(&[]);
-    tokio::time::sleep(std::time::Duration::from_secs(20)).await;
+    tokio::time::sleep(std::time::Duration::from_secs(23)).await;
     let first_payload = NodeEvent::FirstPayloadReceived { peer: ROBOT };
-    assert!(network.read_events(SATELLITE).iter().any(|(_, event)| *event == first_payload), "no payload within 20 s");
+    let is_timely = |(time_s, event): &(f64, NodeEvent)| *event == first_payload && *time_s < 21.7;
+    assert!(network.read_events(SATELLITE).iter().any(is_timely), "no payload within 20 s");
 }
 
 /// The link carries 12 KB in 20 s, which the handshake and the first payload byte should fit.

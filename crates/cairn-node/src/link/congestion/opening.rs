@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use crate::link::profile::{LinkProfile, PACKET_BYTES};
 
-/// One packet is on the air while the next one waits.
-const INITIAL_WINDOW_BYTES: f64 = 2.0 * PACKET_BYTES;
+/// One packet is on the air while the next one waits, unless the handshake was late by this much. A waiting packet would
+/// then delay the first payload by seconds.
+const SINGLE_PACKET_DELAY_MS: u64 = 3000;
 /// A round trip that exceeds the expected one by this much has waited for a slow link.
 const QUEUE_DELAY_MS: u64 = 250;
 /// The window is lifted after this time, which is longer than promise 4 allows for the first payloads.
@@ -25,8 +26,10 @@ impl OpeningWindow {
     /// Returns `None` if `handshake_rtt` agrees with `profile`.
     pub fn new(profile: &LinkProfile, handshake_rtt: Duration, now: Instant) -> Option<Self> {
         let queue_delay = profile.scale_duration(QUEUE_DELAY_MS, 20);
-        (handshake_rtt > profile.estimate_rtt() + queue_delay).then_some(Self {
-            window_bytes: INITIAL_WINDOW_BYTES,
+        let delay = handshake_rtt.saturating_sub(profile.estimate_rtt());
+        let packet_count = if delay > profile.scale_duration(SINGLE_PACKET_DELAY_MS, 240) { 1.0 } else { 2.0 };
+        (delay > queue_delay).then_some(Self {
+            window_bytes: packet_count * PACKET_BYTES,
             in_flight_bytes: 0.0,
             queue_delay,
             end_at: now + profile.scale_duration(DURATION_MS, 0),
