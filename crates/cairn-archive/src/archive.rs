@@ -49,6 +49,8 @@ pub struct Archive {
     pub(crate) settings: ArchiveSettings,
     /// Held by the one thread that frees local copies.
     pub(crate) release_lock: Mutex<()>,
+    /// The failed attempts of each plan that has not been uploaded, by its number.
+    pub(crate) upload_failure_counts: Mutex<BTreeMap<u32, u32>>,
     pub(crate) checked_contents: CheckedContents,
     pub(crate) hidden_packs: Mutex<HiddenPacks>,
     /// With the second argument of [`Store::announce_outage`].
@@ -68,6 +70,7 @@ impl Archive {
             store,
             reader,
             release_lock: Mutex::default(),
+            upload_failure_counts: Mutex::default(),
             checked_contents: CheckedContents::default(),
             hidden_packs: Mutex::new(HiddenPacks::new(&settings.binding_directories)),
             announced_outage: Mutex::default(),

@@ -1,17 +1,20 @@
 //! Blocking requests to one object store, each with a timeout. Objects are only ever created, never replaced or deleted.
 
+use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
 use object_store::path::Path;
-use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{Error, GetOptions, GetResultPayload, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
 
@@ -24,6 +27,8 @@ const MIN_BYTES_PER_S: u64 = 250_000;
 /// After a whole object has timed out, the next ones get this many times as long for their bytes, up to the maximum.
 const SLOWDOWN_FACTOR: u64 = 4;
 const MAX_SLOWDOWN: u64 = 16;
+/// A range of a file is read in parts of this size, each with its own timeout.
+const FILE_PART_BYTES: u64 = 256 << 10;
 const WORKER_THREAD_COUNT: usize = 4;
 /// Listing pages have 1,000 objects.
 const LISTING_BATCH_COUNT: usize = 1000;
@@ -273,8 +278,20 @@ impl Bucket {
         Ok(self.run_request(0, self.objects.head(&name.into()))?.size)
     }
 
+    /// The timeout applies to each part of the response, because any number of clients' reads can share the link.
     pub fn read_range(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
-        self.run_request(range.end - range.start, self.objects.get_range(&name.into(), range))
+        let options = GetOptions { range: Some(range.into()), ..GetOptions::default() };
+        let response = self.run_request(0, self.objects.get_opts(&name.into(), options))?;
+        let range = response.range;
+        let mut parts = match response.payload {
+            GetResultPayload::Stream(parts) => parts,
+            GetResultPayload::File(file, _) => stream_file_range(file, range.clone(), name.into()),
+        };
+        let mut bytes = Vec::with_capacity((range.end - range.start) as usize);
+        while let Some(part) = self.run_request(0, parts.try_next())? {
+            bytes.extend_from_slice(&part);
+        }
+        Ok(bytes.into())
     }
 
     pub fn read_object(&self, name: &str) -> Result<Bytes> {
@@ -287,7 +304,7 @@ impl Bucket {
         let response = self.run_request(0, self.objects.get(&name.into()))?;
         let mut hasher = blake3::Hasher::new();
         let size_bytes = response.meta.size;
-        if let object_store::GetResultPayload::File(file, _) = response.payload {
+        if let GetResultPayload::File(file, _) = response.payload {
             // The stream of a local file has parts of only 8 KiB.
             let hash_file = move || hasher.update_reader(file).map(|hasher| hasher.finalize());
             return self.run_transfer(size_bytes, run_on_thread(hash_file, name.into()));
@@ -324,6 +341,16 @@ impl Bucket {
             }
         }
     }
+}
+
+/// The stream of `object_store` has parts of only 8 KiB. An error names `path`.
+fn stream_file_range(file: File, range: Range<u64>, path: String) -> BoxStream<'static, object_store::Result<Bytes>> {
+    let (file, end_offset) = (Arc::new(file), range.end);
+    let read_part = move |offset: u64| {
+        let (file, mut part) = (file.clone(), vec![0; FILE_PART_BYTES.min(end_offset - offset) as usize]);
+        run_on_thread(move || file.read_exact_at(&mut part, offset).map(|()| part.into()), path.clone())
+    };
+    stream::iter(range.step_by(FILE_PART_BYTES as usize)).then(read_part).boxed()
 }
 
 /// An error of `run` names `path`.

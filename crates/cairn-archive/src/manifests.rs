@@ -40,7 +40,7 @@ pub fn upload_manifest(bucket: &Bucket, manifest: &ManifestFile) -> Result<()> {
 pub struct ManifestSearch {
     /// The intact manifest with the highest number.
     pub manifest: Option<ManifestFile>,
-    /// Set if a copy with a higher number may exist, and could not be read.
+    /// Set if a copy with a higher number may exist, and is damaged or could not be read.
     pub error: Option<BucketError>,
 }
 
@@ -68,7 +68,7 @@ pub fn read_newest_manifest(bucket: &Bucket, min_number: u64) -> Result<Manifest
                 manifest = Some(ManifestFile { number: *number, bytes });
                 break;
             }
-            Ok(_) => tracing::warn!(name = %object.location, "an archived manifest is damaged"),
+            Ok(_) => read_errors.push((*hash, BucketError::Failed(format!("{} is damaged", object.location)))),
             Err(error) => read_errors.push((*hash, error)),
         }
     }

@@ -7,7 +7,7 @@ use cairn_store::{BuiltPack, PackPlan, Planning, StoredPack};
 use parking_lot::Mutex;
 
 use crate::archive::Archive;
-use crate::bucket::Bucket;
+use crate::bucket::{Bucket, BucketError};
 use crate::objects::{create_and_verify, format_pack_name};
 use crate::pack_index::upload_index;
 use crate::verification::PackCondition;
@@ -30,6 +30,14 @@ pub fn write_pack(bucket: &Bucket, built: &BuiltPack) -> Result<Option<StoredPac
     Ok(index_hash.map(|index_hash| StoredPack { hash, index_hash, size_bytes: built.bytes.len() as u64 }))
 }
 
+/// An error can be specific to a name, such as that of a directory's permissions or of one set of a server's disks. A
+/// pack that may have been written stays in the archive for ever, so it gets a new name only after 4, 16, 64... failures.
+fn needs_new_name(bucket: &Bucket, built: &BuiltPack, failure_count: u32) -> bool {
+    let read_size = || bucket.read_size(&format_pack_name(&blake3::hash(&built.bytes)));
+    failure_count > 1
+        && (4_u32.pow(failure_count.ilog(4)) == failure_count || matches!(read_size(), Err(BucketError::NotFound(_))))
+}
+
 impl Archive {
     /// Plans a batch of packs. `accepts_small` also plans a remainder that fills no pack.
     pub fn plan_packs(&self, accepts_small: bool) -> Result<Planning> {
@@ -44,9 +52,13 @@ impl Archive {
         Ok(planning)
     }
 
-    /// Uploads the planned packs, and returns whether there were any.
+    /// Uploads the planned packs, those with the fewest failures first, and returns whether there were any.
     pub fn upload_packs(&self) -> Result<bool> {
-        let plans = self.store.list_pack_plans(MAX_PLANS_PER_STEP)?;
+        let mut plans = self.store.list_pack_plans(MAX_PLANS_PER_STEP)?;
+        let mut failure_counts = self.upload_failure_counts.lock();
+        failure_counts.retain(|number, _| plans.iter().any(|plan| plan.number == *number));
+        plans.sort_by_key(|plan| failure_counts.get(&plan.number).copied());
+        drop(failure_counts);
         self.upload_in_parallel(&plans).map(|()| !plans.is_empty())
     }
 
@@ -68,16 +80,30 @@ impl Archive {
 
     fn upload_pack(&self, plan: &PackPlan) -> Result<()> {
         let bucket = self.reader.open_for_writing()?;
-        let built = self.store.build_pack(plan)?;
+        let built = self.store.build_pack(plan).inspect_err(|_| _ = self.record_upload_failure(plan))?;
         if built.entries.is_empty() {
             return Ok(self.store.delete_pack_plan(plan)?);
         }
-        let Some(stored) = write_pack(&bucket, &built)? else {
-            self.store.renew_pack_plan(plan)?;
-            bail!("a pack or its index read back with other bytes than were written");
+        let stored = match write_pack(&bucket, &built) {
+            Ok(Some(stored)) => stored,
+            Ok(None) => {
+                self.store.renew_pack_plan(plan)?;
+                bail!("a pack or its index read back with other bytes than were written");
+            }
+            Err(error) => {
+                if needs_new_name(&bucket, &built, self.record_upload_failure(plan)) {
+                    self.store.renew_pack_plan(plan)?;
+                }
+                return Err(error);
+            }
         };
         tracing::debug!(hash = %stored.hash, payload_count = built.entries.len(), "uploaded a pack");
         Ok(self.store.record_upload(plan, &built, stored)?)
+    }
+
+    /// Returns how often the plan has failed.
+    fn record_upload_failure(&self, plan: &PackPlan) -> u32 {
+        *self.upload_failure_counts.lock().entry(plan.number).and_modify(|count| *count += 1).or_insert(1)
     }
 
     /// Frees the local copies of the oldest packs while payloads use more than their share of the local capacity.

@@ -3,14 +3,15 @@
 use std::collections::HashMap;
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use futures_util::stream::{self, BoxStream, StreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
-    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, PutMode,
-    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
+    PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use parking_lot::Mutex;
 
@@ -26,6 +27,8 @@ pub enum Fault {
     WriteAltered,
 }
 
+const PART_BYTES: usize = 10_000;
+
 pub struct FaultyObjects {
     pub inner: Arc<InMemory>,
     draw_fault: Mutex<Box<dyn FnMut() -> Fault + Send>>,
@@ -33,6 +36,11 @@ pub struct FaultyObjects {
     pub read_errors: Mutex<HashMap<Path, &'static str>>,
     /// The same for every write.
     pub write_error: Mutex<Option<&'static str>>,
+    /// Returns the text of the error with which a write of that name fails.
+    pub find_write_error: Mutex<fn(&Path) -> Option<&'static str>>,
+    /// The time that a response needs for each [`PART_BYTES`], on a link that all responses share.
+    pub part_duration: Mutex<Option<Duration>>,
+    link: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl FaultyObjects {
@@ -42,6 +50,9 @@ impl FaultyObjects {
             draw_fault: Mutex::new(Box::new(|| Fault::None)),
             read_errors: Mutex::default(),
             write_error: Mutex::default(),
+            find_write_error: Mutex::new(|_| None),
+            part_duration: Mutex::default(),
+            link: Arc::default(),
         })
     }
 
@@ -52,6 +63,21 @@ impl FaultyObjects {
 
     fn draw_fault(&self) -> Fault {
         (self.draw_fault.lock())()
+    }
+
+    async fn throttle_response(&self, response: GetResult) -> Result<GetResult> {
+        let Some(duration) = *self.part_duration.lock() else { return Ok(response) };
+        let (meta, range, link) = (response.meta.clone(), response.range.clone(), self.link.clone());
+        let (attributes, extensions) = (response.attributes.clone(), response.extensions.clone());
+        let bytes = response.bytes().await?;
+        let parts = Vec::from_iter(bytes.chunks(PART_BYTES).map(|part| (bytes.slice_ref(part), link.clone())));
+        let send_part = move |(part, link): (_, Arc<tokio::sync::Mutex<()>>)| async move {
+            let _guard = link.lock().await;
+            tokio::time::sleep(duration).await;
+            Ok(part)
+        };
+        let payload = GetResultPayload::Stream(stream::iter(parts).then(send_part).boxed());
+        Ok(GetResult { payload, meta, range, attributes, extensions })
     }
 }
 
@@ -75,7 +101,7 @@ impl fmt::Display for FaultyObjects {
 impl ObjectStore for FaultyObjects {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         assert_eq!(options.mode, PutMode::Create, "an object must never be overwritten");
-        if let Some(text) = *self.write_error.lock() {
+        if let Some(text) = self.write_error.lock().or_else(|| self.find_write_error.lock()(path)) {
             return Err(Error::Generic { store: "test", source: text.into() });
         }
         match self.draw_fault() {
@@ -93,7 +119,9 @@ impl ObjectStore for FaultyObjects {
             return Err(Error::Generic { store: "test", source: (*text).into() });
         }
         match self.draw_fault() {
-            Fault::None | Fault::WriteAltered => self.inner.get_opts(path, options).await,
+            Fault::None | Fault::WriteAltered => {
+                self.throttle_response(self.inner.get_opts(path, options).await?).await
+            }
             Fault::Unmounted => InMemory::new().get_opts(path, options).await,
             Fault::RequestLost | Fault::ResponseLost => Err(build_error()),
         }

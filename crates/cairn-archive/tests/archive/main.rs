@@ -11,3 +11,4 @@ mod search;
 #[path = "../../../cairn-store/tests/store/support.rs"]
 mod support;
 mod tiering;
+mod transfers;
