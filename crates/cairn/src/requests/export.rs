@@ -14,6 +14,7 @@ use serde::Serialize;
 use tempfile::NamedTempFile;
 
 use super::arguments::TimeArgument;
+use super::download_queue::DownloadQueue;
 use crate::connection::Connection;
 use crate::output::{sync_directory, sync_stdout};
 use crate::signals::run_until_signal;
@@ -191,6 +192,7 @@ async fn export_observations(
         tokio::spawn(async move { client.list_observations(&parameters).await })
     };
     let (mut summary, mut request) = (Summary::default(), Some(request_page(parameters.cursor.clone())));
+    let downloads = DownloadQueue::default();
     let mut buffer = Vec::from(if format == Format::Csv { CSV_HEADER } else { "" });
     #[cfg(feature = "archive")]
     let mut parquet = super::export_parquet::ParquetEncoder::new()?;
@@ -200,7 +202,7 @@ async fn export_observations(
         summary.resume_cursor.clone_from(&page.resume_cursor);
         summary.is_partial |= page.partial;
         summary.missing_count = page.missing_count;
-        let rows = build_rows(client, page, arguments.payload_directory.as_deref(), &bar).await?;
+        let rows = build_rows(client, &downloads, page, arguments.payload_directory.as_deref(), &bar).await?;
         summary.row_count += rows.len();
         if arguments.payload_directory.is_some() {
             summary.missing_payload_count += rows.iter().filter(|row| row.properties.payload_path.is_none()).count();
@@ -262,6 +264,7 @@ async fn create_progress_bar(client: &Client, parameters: &ListParameters) -> Re
 
 async fn build_rows(
     client: &Client,
+    downloads: &DownloadQueue,
     page: Page,
     payload_directory: Option<&Path>,
     bar: &ProgressBar,
@@ -269,7 +272,7 @@ async fn build_rows(
     let Page { features, retracted_ids, superseded_by, .. } = page;
     let build_row = async |Feature { r#type, id, geometry, properties: header }| {
         let payload_path = match payload_directory {
-            Some(directory) => download_payload(client, &header, directory).await?,
+            Some(directory) => download_payload(client, downloads, &header, directory).await?,
             None => None,
         };
         bar.inc(1);
@@ -281,7 +284,12 @@ async fn build_rows(
 }
 
 /// Returns the path below `directory`, or `None` if the node has evicted or quarantined the payload since listing it.
-async fn download_payload(client: &Client, header: &Header, directory: &Path) -> Result<Option<String>> {
+async fn download_payload(
+    client: &Client,
+    downloads: &DownloadQueue,
+    header: &Header,
+    directory: &Path,
+) -> Result<Option<String>> {
     // Parsing keeps a faulty node from choosing the path.
     let id = header.id.parse::<cairn_model::observation::ObservationId>()?.to_string();
     let relative_path = format!("{}/{id}", &id[..2]);
@@ -291,7 +299,7 @@ async fn download_payload(client: &Client, header: &Header, directory: &Path) ->
         tokio::fs::File::open(&path).await?.sync_all().await?;
         return Ok(Some(relative_path));
     }
-    let payload = match client.get_payload(header).await {
+    let payload = match downloads.get_payload(client, header).await {
         Err(error) if error.get_status() == Some(404) => return Ok(None),
         result => result?,
     };

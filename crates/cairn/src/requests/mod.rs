@@ -2,6 +2,7 @@
 
 pub mod archive;
 mod arguments;
+mod download_queue;
 pub mod explain;
 pub mod export;
 #[cfg(feature = "archive")]
