@@ -322,6 +322,23 @@ def test_a_rebuilt_station_receipts_a_pack_only_once_it_has_read_it(fleet: Fleet
         wait_until(lambda: client.get_observation(denied_id).state == "saved")
 
 
+def test_verify_fails_while_payloads_that_a_read_found_lost_are_missing(fleet: Fleet) -> None:
+    north, payloads = archive_to_directory(fleet, [b"lost"])
+    fleet.kill_node("rover")
+    (pack,) = (fleet.directory / "archive").glob("packs/*/*.pack")
+    pack_bytes = pack.read_bytes()
+    pack.unlink()
+    wait_until(lambda: {fetch_payload(north, key).status_code for key in payloads} == {404})
+    # Only the first run can find the damage itself.
+    for _ in range(2):
+        result = north.run_command(CAIRN, "archive", "verify", check=False)
+        assert result.returncode == 1
+    assert "has lost or missed 1 payload(s)" in result.stderr
+    pack.write_bytes(pack_bytes)
+    wait_until(lambda: get_status(north)["missing_count"] == 0)
+    north.run_command(CAIRN, "archive", "verify")
+
+
 def test_an_operator_verifies_the_packs_and_declares_an_outage_a_loss(fleet: Fleet) -> None:
     north, payloads = archive_to_directory(fleet, [bytes([index]) * 1_000_000 for index in range(3)])
     fleet.start_node("south")

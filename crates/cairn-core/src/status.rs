@@ -44,6 +44,8 @@ pub struct Status {
     pub awaited_stations: Vec<NodeId>,
     /// The observations that a station knows to exist, and lacks.
     pub missing_count: u64,
+    /// The part of `missing_count` that is not ordinary replication lag.
+    pub unrecovered_count: u64,
     /// The streams of which the node holds a payload, apart from those that a station has retired.
     pub live_stream_count: u64,
     /// The latest put or custody offer was refused for lack of space.

@@ -307,6 +307,7 @@ class Archive(BaseModel):
     scrub_period_s: int = 0
     pending_check_count: int = 0
     damaged_object_count: int = 0
+    unrecovered_count: int = 0
 
 
 class Status(BaseModel):

@@ -26,6 +26,7 @@ pub fn build_status(services: &Services, role: &dyn RoleHandler) -> Status {
             archive.list_awaited_stations(&services.create_archive_view(), |peer| services.links.get(peer).is_some())
         }),
         missing_count: count_missing(services, role),
+        unrecovered_count: role.get_archive().map_or(0, |archive| archive.count_unrecovered()),
         live_stream_count: inventory.held().count_streams() as u64,
         is_full: services.admission.is_full(),
         item_count: count_items(services, role),

@@ -456,7 +456,8 @@ impl Archive {
         if self.is_signing_anew && !self.issuer.has_outstanding(|stream| self.streams.is_live(stream)) {
             (self.is_signing_anew, self.needs_summary_review) = (false, true);
         }
-        if !self.is_catching_up() {
+        // Other nodes protect possible last copies of what the record cannot name for as long as it says this.
+        if !self.is_catching_up() && !self.has_unnamed_outage() {
             self.incarnations.finish_recovery();
         }
         let readmission_number = view.context.fleet().retractions.readmission_numbers.get(&view.context.id());

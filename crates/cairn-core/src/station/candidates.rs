@@ -1,4 +1,4 @@
-//! Filling a station's candidate index from its store, after a start or a change of values, and keeping it small.
+//! Filling a station's candidate index from its store, after a start or a change of values or readability, and keeping it small.
 //!
 //! It reads the live streams and then the retired ones, most recently retired first. Each stream is read from its newest
 //! item, and ends at a batch without value. The retired streams end at a page without value.
@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use cairn_model::Timestamp;
-use cairn_model::alias::{AliasSet, StreamId};
+use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::item::Item;
 use cairn_model::sequence_set::SequenceSet;
 use cairn_model::storage::{RetiredSelection, RetiredStream};
@@ -94,12 +94,14 @@ impl CandidateLoader {
         self.unread.extend(aliases.iter_streams().map(|(stream, sequences)| (stream, sequences.clone())));
     }
 
+    /// A payload that an outage makes unreadable is no candidate, or it would take the place of readable ones in each plan.
     pub fn finish_batch(
         &mut self,
         context: &Context,
         inventory: &mut Inventory,
         flood_order: &mut FloodOrder,
         items: &[Arc<Item>],
+        is_readable: impl Fn(Alias) -> bool,
     ) {
         let Some(remainder) = self.batch_remainder.take() else { return };
         let fleet = context.fleet();
@@ -115,8 +117,10 @@ impl CandidateLoader {
         for item in items {
             if inventory.may_contain(item.alias) && (is_index_small || may_have_value(item)) {
                 valuable_streams.insert(item.alias.stream);
-                inventory.index_mut().insert(item, fleet);
-                flood_order.insert(&context.config, item);
+                if is_readable(item.alias) {
+                    inventory.index_mut().insert(item, fleet);
+                    flood_order.insert(&context.config, item);
+                }
             }
         }
         self.unread.extend(remainder.into_iter().filter(|(stream, _)| valuable_streams.contains(stream)));

@@ -577,6 +577,7 @@ impl RoleHandler for Station {
                         &mut services.inventory,
                         &mut self.flood_order,
                         items,
+                        |alias| self.archive.is_readable(alias),
                     );
                     services.links.iter_mut().for_each(|link| link.invalidate_plan(services.context.now));
                 }
@@ -608,7 +609,11 @@ impl RoleHandler for Station {
     }
 
     fn set_unreadable(&mut self, services: &mut Services, unreadable: &cairn_model::storage::Unreadable) {
-        self.archive.set_unreadable(&services.create_archive_view(), unreadable);
+        if self.archive.set_unreadable(&services.create_archive_view(), unreadable) {
+            services.inventory.rebuild_index(services.context.fleet());
+            self.handle_fleet_change(services, true);
+            services.links.iter_mut().for_each(|link| link.invalidate_plan(services.context.now));
+        }
         self.apply_archive_changes(services);
     }
 

@@ -12,7 +12,7 @@ use super::problem::{ApiError, ApiResult};
 use crate::NodeHandle;
 use crate::archive::ArchiveHandle;
 
-/// Reads the index. Returns `None` without `[archive]`.
+/// Reads the index. Returns `None` without `[archive]`. The caller sets `unrecovered_count`.
 pub fn describe_archive(node: &NodeHandle, capacity: &Capacity) -> Result<Option<Archive>, StoreError> {
     let Some(archive) = &node.archive else { return Ok(None) };
     let checks = node.store.summarize_checks()?;
@@ -30,6 +30,7 @@ pub fn describe_archive(node: &NodeHandle, capacity: &Capacity) -> Result<Option
         scrub_period_s: archive.get_scrub_period().as_secs(),
         pending_check_count: checks.due_count.into(),
         damaged_object_count: node.store.count_damaged_objects()?.into(),
+        unrecovered_count: 0,
     }))
 }
 

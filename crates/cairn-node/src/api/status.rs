@@ -93,7 +93,8 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
             cache_bytes: status.cache_bytes,
             partial_bytes: status.partial_bytes,
         },
-        archive,
+        archive: archive
+            .map(|archive| cairn_client::Archive { unrecovered_count: status.unrecovered_count, ..archive }),
         removals: Removals {
             evicted: counters.evicted_count,
             evicted_partial: counters.evicted_partial_count,

@@ -21,7 +21,7 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Read and verify every pack now, and exit with status 1 if any is damaged or unreadable
+    /// Read and verify every pack now, and exit with status 1 if any is damaged or unreadable, or a lost payload is not recovered
     Verify,
     /// Treat the packs that the station cannot read as lost, so that it fetches their payloads from its peers
     DeclareLost {
@@ -49,7 +49,7 @@ async fn verify_archive(client: &Client) -> Result<()> {
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let status = client.get_status().await?;
-        let Archive { error, pending_check_count, damaged_object_count, .. } = get_archive(&status)?;
+        let Archive { error, pending_check_count, damaged_object_count, unrecovered_count, .. } = get_archive(&status)?;
         if let Some(error) = error {
             bail!("the archive is failing, and the station continues with {pending_check_count} pack(s): {error}");
         }
@@ -61,6 +61,12 @@ async fn verify_archive(client: &Client) -> Result<()> {
                 damaged_count == 0,
                 "{damaged_count} pack(s) or index(es) were missing or damaged; the station replaces them from its disk \
                  or its peers"
+            );
+            // A read or the scrub may have found the damage earlier, and removed its pack from the index.
+            ensure!(
+                *unrecovered_count == 0,
+                "the remaining packs are intact, but the station has lost or missed {unrecovered_count} payload(s), \
+                 which it has not recovered from its peers"
             );
             println!("Every archived payload is intact.");
             return Ok(());

@@ -30,10 +30,10 @@ fn filter_unreceipted(view: &ArchiveView, aliases: &AliasSet, station: NodeId) -
 }
 
 impl Archive {
-    /// See [`crate::driver::Event::ReadabilityChanged`].
-    pub fn set_unreadable(&mut self, view: &ArchiveView, unreadable: &Unreadable) {
+    /// See [`crate::driver::Event::ReadabilityChanged`]. Returns whether `unreadable` is a change.
+    pub fn set_unreadable(&mut self, view: &ArchiveView, unreadable: &Unreadable) -> bool {
         if self.unreadable == *unreadable {
-            return;
+            return false;
         }
         let previous = std::mem::replace(&mut self.unreadable, unreadable.clone());
         let nonce = self.entropy.generate_nonce();
@@ -53,6 +53,7 @@ impl Archive {
             self.streams.activate_stream(stream, view.context.now);
             self.issuer.mark_outdated(stream);
         }
+        true
     }
 
     /// See [`crate::driver::Event::UnindexedPacksChanged`].
@@ -82,7 +83,7 @@ impl Archive {
         }
     }
 
-    pub(super) fn is_readable(&self, alias: Alias) -> bool {
+    pub fn is_readable(&self, alias: Alias) -> bool {
         match &self.unreadable {
             Unreadable::Only(aliases) => !aliases.contains(alias),
             Unreadable::AllExcept(local) => local.contains(alias),

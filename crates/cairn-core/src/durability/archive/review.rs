@@ -112,6 +112,11 @@ impl Archive {
         missing_count.max(self.completeness.get_restoring_item_count().saturating_sub(held_count))
     }
 
+    /// Returns the number of observations that this station has lost, refused or found missing in a comparison, and lacks.
+    pub fn count_unrecovered(&self) -> u64 {
+        self.missing.count_union(&self.unannounced_losses)
+    }
+
     /// Notes that the disk accepts no writes. What the station lacks is then refused, and not merely on its way.
     pub fn record_stalled_disk(&mut self, view: &ArchiveView) {
         self.missing.insert_aliases(&view.collect_missing());

@@ -145,3 +145,77 @@ fn outages_that_follow_each_other_do_not_postpone_the_next_round_for_ever() {
     assert_eq!(station.retired.len(), 1);
     assert!(read_receipt(&station).is_some_and(|receipt| receipt.sequences.to_bitmap().unwrap().contains(1)));
 }
+
+#[test]
+fn other_nodes_count_an_unnamed_outage_as_a_loss_for_as_long_as_it_lasts() {
+    use crate::durability::loss_watch::LossWatch;
+    let [mut station, mut other] = create_stations_with_retired_stream();
+    let (mut watch, mut context) =
+        (LossWatch::default(), crate::context::Context::new(station.config.clone(), station.now));
+    let mut count_losses = |station: &mut Harness, elapsed_cycles: i64| {
+        run_contacts(station, &mut other);
+        let body: cairn_model::claim::Incarnations = station.find_own_record(RecordKind::INCARNATIONS).unwrap();
+        watch.insert_record(&sign_record(RecordKind::INCARNATIONS, 0, STATION, station.now as u64, &body), station.now);
+        context.now = station.now + elapsed_cycles * CYCLE_MS;
+        watch.compute_exposure(&context).count_losses(&create_item(0))
+    };
+    assert_eq!(count_losses(&mut station, 17), 0);
+    station.pass_event(Event::ReadabilityChanged(Unreadable::AllExcept(AliasSet::new())));
+    assert_eq!(count_losses(&mut station, 1), 1);
+    assert_eq!(count_losses(&mut station, 17), 1, "the outage has stopped counting");
+    assert!(!station.node.is_catching_up());
+    station.pass_event(Event::ReadabilityChanged(Unreadable::default()));
+    assert_eq!(count_losses(&mut station, 17), 0);
+}
+
+#[test]
+fn unrecovered_count_includes_an_expired_loss_and_no_replication_lag() {
+    let [mut station, mut holder] = create_stations(false);
+    let get_counts = |station: &mut Harness| {
+        let status = station.node.get_status();
+        (status.missing_count, status.unrecovered_count)
+    };
+    holder.store_in_custody(1);
+    run_contact(&mut station, &mut holder);
+    assert_eq!(get_counts(&mut station), (1, 0));
+    station.store_in_custody(1);
+    for station in [&mut station, &mut holder] {
+        station.held.remove(create_alias(0));
+        station.pass_event(Event::Corrupted { alias: create_alias(0), size_bytes: SIZE_BYTES });
+    }
+    assert_eq!(get_counts(&mut station), (1, 1));
+    run_contacts(&mut station, &mut holder);
+    (0..24).for_each(|_| station.advance_clock(CYCLE_MS / 8));
+    assert_eq!((station.node.is_catching_up(), get_counts(&mut station)), (false, (1, 1)));
+    station.store_in_custody(0);
+    assert_eq!(get_counts(&mut station), (0, 0));
+}
+
+#[test]
+fn station_plans_deliveries_of_readable_payloads_alone_until_the_outage_ends() {
+    use cairn_model::record_body::{Demand, EncodedTarget, Forecast};
+    use prost::Message as _;
+    let tiles = cairn_model::record_body::encode_region(&create_item(0).cells.iter().collect());
+    let mut forecast = Forecast::default();
+    forecast.targets.push(EncodedTarget { probability: 1.0, tiles, ..Default::default() });
+    let list_planned = |station: &mut Harness| {
+        station.reopen_link(SECOND_ROBOT, 1000);
+        let demand = Demand { issued_at: station.now, forecast: forecast.encode_to_vec().into(), ..Demand::default() };
+        station
+            .pass_record(SECOND_ROBOT, &sign_record(RecordKind::DEMAND, 0, SECOND_ROBOT, station.now as u64, &demand));
+        (0..3).for_each(|_| station.advance_clock(1000));
+        Vec::from_iter(station.list_offered().into_iter().map(|(sequence, _)| sequence))
+    };
+    let mut station = Harness::new(STATION);
+    station.answers_loads = true;
+    (0..2).for_each(|sequence| station.store_in_custody(sequence));
+    station.open_link(SECOND_ROBOT);
+    // Both describe the same ground, so only the better one is worth sending.
+    let [better] = list_planned(&mut station)[..] else { panic!("not exactly one delivery") };
+    for unreadable in [Unreadable::Only(create_set(better)), Unreadable::AllExcept(create_set(1 - better))] {
+        station.pass_event(Event::ReadabilityChanged(unreadable.clone()));
+        assert_eq!(list_planned(&mut station), [1 - better], "{unreadable:?}");
+        station.pass_event(Event::ReadabilityChanged(Unreadable::default()));
+        assert_eq!(list_planned(&mut station), [better], "{unreadable:?}");
+    }
+}
