@@ -175,6 +175,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Later intents kept the next valley's old hazards away](history-limit-starves-intent.md)
 - [Import and export succeeded without the data](import-and-export-succeed-without-data.md)
 - [Import succeeded without an unmounted disk, and without known losses](import-ignores-absent-disk-and-known-losses.md)
+- [Import succeeded without a damaged manifest](import-ignores-damaged-manifest.md)
 - [A read error during a statement discarded the control records](index-read-error-counts-as-damage.md)
 - [`half_life_s = inf` stopped `plan publish`](infinite-half-life.md)
 - [An intent's `kinds` admitted a kind that the robot had not heard of](intent-kinds-admit-newer-kind.md)
@@ -193,6 +194,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A robot that heard late of two losses refused every capture](late-news-refuses-captures.md)
 - [A link kept what was decided when it opened](link-keeps-opening-terms.md)
 - [A listing cursor survived a rollback, and repeated rows](listing-cursor-survives-rollback.md)
+- [An outage of over 16 cycles stopped protecting last copies](long-outage-stops-protecting-last-copies.md)
 - [A pass idled once it had carried its planned volume](long-pass-idles-after-plan.md)
 - [The Python client sent its token for 127.0.0.2 to a proxy](loopback-token-goes-to-proxy.md)
 - [A segment that was lost with the index went unnoticed](lost-index-hides-missing-segment.md)
@@ -217,12 +219,14 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A lasting link never sent a payload again that the robot had evicted](open-link-never-resends-evicted.md)
 - [Another fleet claimed a directory without an index](other-fleet-claims-directory-without-index.md)
 - [New uploads ended a comparison with a station in an outage](outage-and-uploads-end-comparison.md)
+- [In an outage, a station sent robots none of its local payloads](outage-blocks-local-deliveries.md)
 - [A station in an outage kept an origin from uploading to others](outage-blocks-uploads.md)
 - [Receipts counted while an upload hung](outage-during-an-upload.md)
 - [The end of an outage signed for a pack that was gone](outage-end-signs-for-missing-pack.md)
 - [An interrupted upload was not sent on the pass that was still open](overlapping-pass-drops-upload.md)
 - [A pack that returned with one bad byte was never read again](pack-returns-altered.md)
 - [A tiered station exceeded its quota by a third](packed-rows-exceed-quota.md)
+- [Parallel reads from a slow object store timed out for ever](parallel-reads-time-out.md)
 - [A carrier never got the whole of a payload inside which a pass had ended](partly-uploaded-payload-never-carried.md)
 - [A passing read error on the index caused a rebuild](passing-index-error-forces-rebuild.md)
 - [A paused satellite kept a claim from a shared clock lead](paused-satellite-keeps-postdated-claim.md)
@@ -242,6 +246,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Receipts for payloads that a station cannot read](receipts-in-an-outage.md)
 - [Copying the bundle again changed a store's nonce and broke its lock](recopied-bundle-changes-store-identity.md)
 - [A missing segment file was written again once its payloads were back](refetch-frees-missing-segment.md)
+- [Four refused pack names stopped all uploads](refused-names-block-uploads.md)
 - [A node refused the only peers that had the manifest which admits them](refused-peer-has-later-manifest.md)
 - [Local copies were freed during an outage, and their receipts counted](release-during-outage.md)
 - [A removed token passed while the disk was slow](removed-token-on-slow-disk.md)
@@ -321,6 +326,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [An upload delayed the first download of a slow pass](upload-buries-first-reply.md)
 - [A full station or a degraded link kept satellites from relaying](useless-link-blocks-relaying.md)
 - [A robot whose only satellite could not deliver never handed anything over](useless-satellite-prevents-handover.md)
+- [`cairn archive verify` passed after every pack was deleted](verify-passes-after-earlier-loss.md)
 - [`cairn archive verify` called damaged packs intact](verify-passes-damage.md)
 - [A watch kept a mark that a query had lost](watch-keeps-lost-correction.md)
 - [A watch missed an entry that returned when a chain of corrections broke](watch-misses-broken-correction-chain.md)
