@@ -12,4 +12,4 @@ Running on without a restart was rejected: the state machine does not repeat a f
 
 **Cost.** A dead sector anywhere in the index keeps the node down for 5 minutes, unless the operator runs `cairn repair --rebuild-index`.
 
-**Test.** `a_media_error_on_the_index_of_a_running_store_causes_a_restart_but_no_rebuild`, in `cairn-store/tests/store/read_errors.rs`, and `a_media_error_during_a_statement_is_not_taken_for_damage`, in `cairn-store/src/index/vfs.rs`.
+**Test.** `a_media_error_on_the_index_of_a_running_store_causes_a_restart_but_no_rebuild`, in `cairn-store/tests/store/read_errors.rs`, and `a_media_error_during_the_integrity_check_is_not_taken_for_damage`, in `cairn-store/src/index/vfs.rs`.

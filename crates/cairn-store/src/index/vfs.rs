@@ -197,6 +197,16 @@ mod tests {
 
     #[test]
     fn a_media_error_during_a_statement_is_not_taken_for_damage() {
+        check_media_error(|connection| read_entries(connection).map(drop));
+    }
+
+    #[test]
+    fn a_media_error_during_the_integrity_check_is_not_taken_for_damage() {
+        check_media_error(check_structure);
+    }
+
+    /// `read` fails at its first page that is not cached.
+    fn check_media_error(read: impl FnOnce(&rusqlite::Connection) -> Result<(), StoreError>) {
         let directory = tempfile::tempdir().unwrap();
         let index_file = IndexFile::with_checksums(directory.path());
         let connection = index_file.open_writer().unwrap();
@@ -213,8 +223,7 @@ mod tests {
         let unreadable_file = File::open("/proc/self/mem").unwrap();
         // SAFETY: both descriptors are open, and the connection still owns `descriptor` afterwards.
         assert_eq!(unsafe { libc::dup2(unreadable_file.as_raw_fd(), descriptor) }, descriptor);
-        for result in [read_entries(&connection).map(drop), check_structure(&connection)] {
-            assert!(matches!(result, Err(StoreError::IndexUnreadable(_))), "{result:?}");
-        }
+        let result = read(&connection);
+        assert!(matches!(result, Err(StoreError::IndexUnreadable(_))), "{result:?}");
     }
 }
