@@ -248,6 +248,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A missing segment file was written again once its payloads were back](refetch-frees-missing-segment.md)
 - [Four refused pack names stopped all uploads](refused-names-block-uploads.md)
 - [A node refused the only peers that had the manifest which admits them](refused-peer-has-later-manifest.md)
+- [A refused download budget or position took effect](refused-setting-takes-effect.md)
 - [Local copies were freed during an outage, and their receipts counted](release-during-outage.md)
 - [A removed token passed while the disk was slow](removed-token-on-slow-disk.md)
 - [Two kinds with one index](renumbered-kinds.md)

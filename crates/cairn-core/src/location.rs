@@ -17,6 +17,10 @@ pub struct Location {
     predictor: Predictor,
     /// The position of the last forecast, or at which [`Self::poll_relocation`] last returned true.
     relocated_to: Option<Position>,
+    /// The reports that no transaction has yet, oldest first.
+    pending_reports: Vec<Fix>,
+    /// Those of the transaction in progress.
+    committing_reports: Vec<Fix>,
 }
 
 impl Location {
@@ -73,18 +77,35 @@ impl Location {
         self.predictor.record_position(context.fleet(), fix.time, fix.position);
     }
 
+    /// As [`Self::record_report`], once the next transaction is durable. The predictor could not forget a refused report.
+    pub fn submit_report(&mut self, fix: Fix) {
+        self.pending_reports.push(fix);
+    }
+
+    pub fn start_commit(&mut self) {
+        self.committing_reports = std::mem::take(&mut self.pending_reports);
+    }
+
+    pub fn finish_commit(&mut self, context: &Context, is_durable: bool) {
+        let reports = std::mem::take(&mut self.committing_reports);
+        reports.into_iter().filter(|_| is_durable).for_each(|fix| self.record_report(context, fix));
+    }
+
     /// Takes the position of a capture, if it is the newest and plausible. Returns whether it was.
     pub fn record_capture(&mut self, context: &Context, fix: Fix) -> bool {
         let fix = Fix { time: fix.time.min(context.now), ..fix };
         let is_accepted = check_fix(fix, self.get_latest_fix(), context.now).is_ok();
         if is_accepted {
+            for reports in [&mut self.pending_reports, &mut self.committing_reports] {
+                reports.retain(|report| report.time > fix.time);
+            }
             self.record_report(context, fix);
         }
         is_accepted
     }
 
     pub fn encode_entry(&self) -> Option<Vec<u8>> {
-        let Fix { time, position } = self.get_latest_fix()?;
+        let Fix { time, position } = self.pending_reports.last().copied().or(self.get_latest_fix())?;
         Some(StoredPosition { reported_at: time, position }.encode_to_vec())
     }
 

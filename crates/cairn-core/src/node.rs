@@ -145,7 +145,7 @@ impl Node {
                 role.handle_request(services, request, Request::WithdrawIntent { name })
             }
             Event::PositionReported { request, position } => {
-                services.location.record_report(&services.context, Fix { time: now, position });
+                services.location.submit_report(Fix { time: now, position });
                 services.persistence.write_for_request(request, [EntryKey::Position]);
             }
             Event::DownloadBudgetChanged { request, change } => {

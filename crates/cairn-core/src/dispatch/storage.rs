@@ -134,6 +134,7 @@ pub fn start_commit(services: &mut Services, role: &mut dyn RoleHandler) {
     if services.admission.is_full() && services.context.role != Role::Station && !transaction.to_cache.is_empty() {
         services.admission.set_full(is_filled_by_custody(&services.inventory));
     }
+    services.location.start_commit();
     role.start_commit(services, &mut transaction);
     services.actions.push(Action::Commit(transaction));
 }
@@ -144,6 +145,7 @@ pub fn finish_commit(services: &mut Services, role: &mut dyn RoleHandler, is_dur
     services
         .actions
         .extend(outcome.requests.into_iter().map(|request| Action::Completed { request, result: result.clone() }));
+    services.location.finish_commit(&services.context, is_durable);
     outcome.deleted.iter().for_each(|alias| services.inventory.finish_deletion(alias));
     role.handle_inventory_change(services, InventoryChange::Committed { is_durable });
     resume_offers(services, role);

@@ -33,7 +33,7 @@ pub struct PayloadCopies {
     others: AliasSet,
     /// Whether the store has yet to list a station's retired payloads, which are not in memory.
     needs_listing: bool,
-    /// The payloads that wait for their groups, each with its time of arrival, oldest first.
+    /// The payloads that wait for their groups or for another read, each with its time of arrival, oldest first.
     postponed: VecDeque<(Timestamp, Alias, PayloadSource)>,
     /// The latest reading of the clock to which the times in `postponed`, `completes_at` and `completed_at` refer.
     clock_read_at: Timestamp,

@@ -685,6 +685,7 @@ impl HeaderTable {
             }
             LocalWrite::CopyPayloads { copy } => {
                 self.record_omission(KindSet(written.omitted_kinds), written.omitted_until);
+                written.unread.iter().for_each(|alias| self.copies.postpone_payload(alias, copy.source, now));
                 self.copies.finish_copy(copy, !self.is_write_outdated);
             }
             LocalWrite::ListPayloads => {

@@ -50,6 +50,10 @@ pub struct DownloadBudget {
     config: BudgetConfig,
     state: StoredDownloads,
     unsaved_bytes: u64,
+    /// The state before the first change of the limit that no transaction has yet.
+    replaced: Option<StoredDownloads>,
+    /// The same for the transaction in progress.
+    committing: Option<StoredDownloads>,
 }
 
 /// Returns what headers must leave of `limit_bytes` for a whole day's other control traffic.
@@ -60,7 +64,7 @@ fn get_link_control_bytes(limit_bytes: u64) -> f64 {
 impl DownloadBudget {
     pub fn new(config: BudgetConfig, stored: Option<StoredDownloads>, now: Timestamp) -> Self {
         let state = stored.unwrap_or(StoredDownloads { updated_at: now, ..StoredDownloads::default() });
-        Self { config, state, unsaved_bytes: 0 }
+        Self { config, state, unsaved_bytes: 0, replaced: None, committing: None }
     }
 
     pub fn get_limit(&self) -> Option<u64> {
@@ -69,12 +73,26 @@ impl DownloadBudget {
 
     pub fn change_limit(&mut self, change: BudgetChange, now: Timestamp) {
         self.advance_time(now);
+        self.replaced.get_or_insert(self.state);
         self.state.credit_bytes = 0.0;
         self.state.is_overridden = change != BudgetChange::Reset;
         self.state.bytes_per_day = match change {
             BudgetChange::Limit { bytes_per_day } => Some(bytes_per_day),
             BudgetChange::NoLimit | BudgetChange::Reset => None,
         };
+    }
+
+    pub fn start_commit(&mut self) {
+        self.committing = self.replaced.take();
+    }
+
+    /// Undoes the changes of the limit in a failed transaction, since their clients are told that they failed.
+    pub fn finish_commit(&mut self, is_durable: bool) {
+        if let Some(previous) = self.committing.take().filter(|_| !is_durable) {
+            let state = self.replaced.as_mut().unwrap_or(&mut self.state);
+            let StoredDownloads { is_overridden, bytes_per_day, credit_bytes, .. } = previous;
+            *state = StoredDownloads { is_overridden, bytes_per_day, credit_bytes, ..*state };
+        }
     }
 
     fn get_day_index(&self, time: Timestamp) -> i64 {

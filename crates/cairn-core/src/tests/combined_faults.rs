@@ -1,6 +1,7 @@
 //! Two faults at once: a lost disk with a wrong clock, a second lost disk or a restart.
 
 mod archive_outages;
+mod disk_errors;
 mod failed_writes;
 mod old_backups;
 mod restored_stations;
