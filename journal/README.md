@@ -107,6 +107,7 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 
 Each says who found it, how it showed, its cause, its fix and its test.
 
+- [An accelerated cluster of 100 robots missed the 20 s](accelerated-cluster-misses-first-payloads.md)
 - [An old backup hid the number of a readmission](backup-hides-readmission.md)
 - [A revocation from a backup reverted the areas](backup-reverts-areas.md)
 - [A download budget held back a payload that an intent named](budget-blocks-named-payload.md)
@@ -184,6 +185,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A pull whose output failed lost the directory's plan](interrupted-pull-loses-plan.md)
 - [Parameters that were not UTF-8 were altered](invalid-utf8-parameter-is-altered.md)
 - [The manual misstated ION's stop time of -1](ion-open-end.md)
+- [A plan of 2,400 bit/s delayed its own correction](keep-alive-outlasts-peers-timeout.md)
 - [No undo returned to the key before last](key-undo-loses-key.md)
 - [A kill on a full disk gave away the reserved space](kill-on-full-disk-loses-reserve.md)
 - [`known` valued withdrawn scans, and missed those in a narrow polygon (open at the edge of a wide one)](known-contradicts-scans.md)
