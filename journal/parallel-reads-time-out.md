@@ -15,3 +15,6 @@ Sending unverified or partial payloads earlier was rejected, because a failure c
 Other programs that download in parallel need a longer timeout on such a link.
 
 **Tests.** `parallel_reads_of_a_slow_link_outlast_the_timeout_of_one` and `read_that_stalls_times_out` in `crates/cairn-archive/tests/archive/transfers.rs`, and those in `crates/cairn/src/requests/download_queue.rs`.
+
+**Not confirmed on real processes.** In the one run of the tester's script with both changes, on a loaded machine, the first export ended with status 503 after the station's requests through the script's proxy
+had failed to be sent. The second had not ended when the run was stopped after 7 minutes. The cause of neither is known.
