@@ -200,6 +200,10 @@ impl<'a> Announcement<'a> {
         let operator_records = records.iter_kind(RecordKind::OPERATOR);
         self.add_records(operator_records.filter(|record| spec::is_addressed_to(record.key, robot, Role::Robot)));
         self.add_robot_records(robot, demand);
+        if self.context.role == Role::Station {
+            // The robot may be the only node that can tell the other stations that this one is running.
+            self.add_records(records.get_singleton(RecordKind::HEALTH, self.context.id()).map(|it| &it.record));
+        }
     }
 
     /// Adds the leases and activity of `robot`, and receipts for the streams that it may still have in custody.

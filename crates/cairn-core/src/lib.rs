@@ -41,6 +41,7 @@ mod node;
 mod persistence;
 mod planner;
 mod records;
+mod relay_offers;
 mod relay_order;
 mod robot;
 mod robot_relay;

@@ -49,6 +49,8 @@ pub enum EntryKey {
     StationLosses,
     /// The incarnations records that conflict with the highest versions.
     Conflicts,
+    /// What a robot or satellite has lately been offered for relaying.
+    RelayOffers,
 }
 
 impl EntryKey {
@@ -76,6 +78,7 @@ impl EntryKey {
             Self::Missing(stream) => [&b"M"[..], &stream.0.to_be_bytes()].concat(),
             Self::StationLosses => b"w".to_vec(),
             Self::Conflicts => b"C".to_vec(),
+            Self::RelayOffers => b"O".to_vec(),
         }
         .into()
     }
@@ -104,6 +107,7 @@ impl EntryKey {
             b'M' => Self::Missing(StreamId(bytes.try_get_u64().ok()?)),
             b'w' => Self::StationLosses,
             b'C' => Self::Conflicts,
+            b'O' => Self::RelayOffers,
             _ => return None,
         })
     }

@@ -5,11 +5,12 @@
 //! satellite or a station, has those receipts, and a robot does not. So on each link between a hub and a robot:
 //!
 //! 1. The hub sends an empty [`RelayNeed`] as an invitation.
-//! 2. The robot lists its recent observations in `Relaying`, and later the ones that it gains.
+//! 2. The robot lists its recent observations in `Relaying`, and later the ones that it gains. On a lasting link it
+//!    lists all again twice per cycle, because the hub may have lost some, and the robot evicted others.
 //! 3. The hub requests the needed ones that it lacks, and the robot sends them in the air time that its uploads leave.
 //! 4. The hub sends the robot needed copies until it has [`STOCK_COUNT`], so that its next uplinks are not idle either.
 //!
-//! Both also exchange all receipts and bookings, if those are few. Two robots only do steps 2 and 4.
+//! Both also exchange all receipts, archive summaries and bookings, if those are few. Two robots only do steps 2 and 4.
 //! No message grows with the fleet or the archive. See journal/relay.md.
 
 use std::cmp::Reverse;
@@ -32,9 +33,10 @@ use crate::durability::ledger::ReceiptLedger;
 use crate::gossip::to_version;
 use crate::inventory::Inventory;
 use crate::link::candidate::TransferCandidate;
-use crate::link::connection::{Link, MAX_STREAM_COUNT};
+use crate::link::connection::{LONG_LINK_PERIOD_MS, Link, MAX_STREAM_COUNT};
 use crate::planner::score::get_reference_score;
 use crate::records::table::RecordTable;
+use crate::relay_offers::RelayOffers;
 use crate::relay_order::{EPOCHS_PER_CYCLE, RelayWindow, compute_age_cycles, create_relay_candidate};
 use crate::timer::Timer;
 
@@ -48,7 +50,7 @@ const PROTECTION_CYCLES: i64 = 1;
 const REVIEW_PERIOD_PER_ITEM_MS: u64 = 20;
 const MIN_REVIEW_PERIOD_MS: i64 = 5000;
 const MAX_REVIEW_PERIOD_MS: i64 = 300_000;
-/// A robot lists observations up to this age. Hubs forget the receipts of older ones, and would request them for ever.
+/// A robot lists its [`RelayOffers`], and observations up to this age. Hubs forget the receipts of older ones, and would request them for ever.
 const MAX_AGE_CYCLES: i64 = 24;
 /// A robot lists at most this many observations at once, the newest.
 const MAX_LISTED_COUNT: usize = 16_384;
@@ -145,13 +147,20 @@ impl HubView {
     }
 
     /// Returns up to `free_count` needed copies for a robot that has `listed`.
-    fn select_stock(&self, context: &Context, inventory: &Inventory, listed: &AliasSet, free_count: u64) -> AliasSet {
+    fn select_stock(
+        &self,
+        context: &Context,
+        inventory: &Inventory,
+        offers: &RelayOffers,
+        listed: &AliasSet,
+        free_count: u64,
+    ) -> AliasSet {
         let stock = self.stock.get_or_init(|| {
             if context.role == Role::Station {
                 // Its items are not in memory.
                 return self.needed.select_first(STOCK_COUNT);
             }
-            let recent = select_recent(context, inventory, &self.needed, usize::MAX);
+            let recent = select_recent(context, inventory, offers, &self.needed, usize::MAX);
             let items = inventory.iter_items(&recent);
             let compute_weight = |item: &Item| self.window.compute_weight(compute_age_cycles(context, item));
             let mut ranked: Vec<_> = items.map(|item| (compute_weight(item), item.alias)).collect();
@@ -162,13 +171,25 @@ impl HubView {
     }
 }
 
-/// Returns the newest `max_count` members of `aliases`, of those that are at most [`MAX_AGE_CYCLES`] old.
-fn select_recent(context: &Context, inventory: &Inventory, aliases: &AliasSet, max_count: usize) -> AliasSet {
+/// Returns the newest `max_count` members of `aliases`, of those that are at most [`MAX_AGE_CYCLES`] old. Older
+/// members of `offers` count as the newest.
+fn select_recent(
+    context: &Context,
+    inventory: &Inventory,
+    offers: &RelayOffers,
+    aliases: &AliasSet,
+    max_count: usize,
+) -> AliasSet {
     let mut items: Vec<_> = inventory.iter_items(aliases).map(|item| (Reverse(item.captured_at), item.alias)).collect();
     // A clock that runs ahead would make every observation seem old.
     let newest_at = items.iter().min().map_or(context.now, |(Reverse(time), _)| context.now.min(*time));
     let since = newest_at.saturating_sub(MAX_AGE_CYCLES * context.cycle_ms());
-    items.retain(|(Reverse(captured_at), _)| *captured_at >= since);
+    items.retain_mut(|(Reverse(time), alias)| {
+        if *time < since && offers.contains(*alias) {
+            *time = newest_at;
+        }
+        *time >= since
+    });
     if items.len() > max_count {
         items.select_nth_unstable(max_count);
     }
@@ -187,18 +208,18 @@ struct LinkState {
     /// What this robot held at its last list. `None` before the first.
     reviewed: Option<AliasSet>,
     list_timer: Timer,
-    /// What this robot has listed.
+    full_list_timer: Timer,
+    /// What this robot has listed since its last full list.
     listed: AliasSet,
-    /// What a robot peer has listed. `None` before its first list.
+    /// The same for a robot peer. `None` until that list has arrived.
     peer_copies: Option<AliasSet>,
-    /// On a hub: how many of `peer_copies` were needed when they were listed.
-    peer_needed_count: u64,
     /// On a hub: the part of `peer_copies` without an answer. On a robot: what the hub has requested since the last poll.
     pending: AliasSet,
 }
 
 #[derive(Default)]
 pub struct RobotRelay {
+    pub offers: RelayOffers,
     links: FxHashMap<NodeId, LinkState>,
     /// On a hub. `None` without a target.
     view: Option<HubView>,
@@ -241,6 +262,8 @@ impl RobotRelay {
         state.precedes_prefetch = need.precedes_prefetch;
         state.takes_records |= need.takes_records;
         if context.fleet().get_role(peer) == Some(Role::Robot) {
+            // The statement precedes each full list.
+            state.peer_copies = None;
             return Ok(());
         }
         let held = inventory.held();
@@ -301,18 +324,26 @@ impl RobotRelay {
         self.links.get(&peer).is_some_and(|state| state.precedes_prefetch)
     }
 
-    /// Returns the receipts and relay bookings to announce on `link`, which has a robot at one end. Robots often bring
-    /// them cycles before a satellite does, so that others stop relaying what has arrived or is on its way.
+    /// Returns the receipts, relay bookings, and stations' summaries and health to announce on `link`. Robots often bring
+    /// them cycles before a satellite does, so that others stop relaying what has arrived or is on its way. They may also
+    /// be the only route on which two stations can compare state.
     pub fn list_relayed_records(&mut self, records: &RecordTable, link: &Link) -> Vec<RecordVersion> {
+        let stations = records.iter_kind(RecordKind::INCARNATIONS).map(|record| record.key.author);
+        let health = stations.filter_map(|station| Some(&records.get_singleton(RecordKind::HEALTH, station)?.record));
         let Some(state) = self.links.get_mut(&link.peer()).filter(|state| state.takes_records) else {
-            return Vec::new();
+            // A station that presumes all its targets down may invite no robot, and must still hear that one is running.
+            return health.filter(|_| link.peer_role() == Role::Station).map(to_version).collect();
         };
         let pass_bytes = link.budget().get_planning_bytes(link.opened_at()) as f64;
         let receipts = list_all_within(records.iter_kind(RecordKind::RECEIPT), MAX_RECEIPT_SHARE * pass_bytes);
         // They will not become fewer during this pass.
         state.takes_records = receipts.is_some();
+        // A summary tells its reader that the author's receipts have preceded it.
+        let summaries = records.iter_kind(RecordKind::ARCHIVE).filter(|_| receipts.is_some());
+        let mut entries: Vec<_> = summaries.chain(health).map(to_version).collect();
         let bookings = records.iter_subjects(RecordKind::BOOKING, RELAY_SUBJECT_BIT..=2 * RELAY_SUBJECT_BIT - 1);
-        receipts.into_iter().chain(list_all_within(bookings, MAX_BOOKING_SHARE * pass_bytes)).flatten().collect()
+        entries.extend(receipts.into_iter().chain(list_all_within(bookings, MAX_BOOKING_SHARE * pass_bytes)).flatten());
+        entries
     }
 
     /// Fits the `copies` that a neighbour has asked for among the relays on `link`. `requested_bytes` is what the pass has
@@ -399,6 +430,7 @@ impl RobotRelay {
         if !self.links.entry(link.peer()).or_default().timer.poll(context.now, period_ms) {
             return None;
         }
+        self.offers.remove_expired(context);
         let unsent = match context.role {
             Role::Robot => self.poll_robot(context, records, inventory, link)?,
             _ => self.poll_hub(context, records, ledger, inventory, link)?,
@@ -428,11 +460,11 @@ impl RobotRelay {
         }
         let listed = std::mem::take(&mut state.pending);
         if !listed.is_empty() {
-            state.peer_needed_count += listed.difference(&view.replicated).len();
             link.send_bulk(Message::RelayNeed(view.answer_list(&listed, inventory.held())).into_bytes());
         }
-        let free_count = STOCK_COUNT.checked_sub(state.peer_needed_count)?;
-        Some(view.select_stock(context, inventory, state.peer_copies.as_ref()?, free_count))
+        let peer_copies = state.peer_copies.as_ref()?;
+        let free_count = STOCK_COUNT.checked_sub(peer_copies.difference(&view.replicated).len())?;
+        Some(view.select_stock(context, inventory, &self.offers, peer_copies, free_count))
     }
 
     fn poll_robot(
@@ -456,6 +488,9 @@ impl RobotRelay {
         }
         if state.list_timer.poll(context.now, compute_review_period_ms(state.listed.len())) {
             self.window = collect_targets(context, records).window;
+            if state.full_list_timer.poll(context.now, (context.cycle_ms() / 2).max(LONG_LINK_PERIOD_MS)) {
+                (state.reviewed, state.listed) = Default::default();
+            }
             let previous = state.reviewed.replace(inventory.held().clone());
             if previous.is_none() {
                 let takes_records = context.config.download_budget.bytes_per_day.is_none();
@@ -463,7 +498,7 @@ impl RobotRelay {
                 link.send_urgent(Message::RelayNeed(need));
             }
             let gained = inventory.held().difference(previous.as_ref().unwrap_or(&AliasSet::new()));
-            let unlisted = select_recent(context, inventory, &gained, MAX_LISTED_COUNT);
+            let unlisted = select_recent(context, inventory, &self.offers, &gained, MAX_LISTED_COUNT);
             if previous.is_none() || !unlisted.is_empty() {
                 link.send_bulk(Message::Relaying(unlisted.to_encoded()).into_bytes());
                 state.listed.insert_all(&unlisted);

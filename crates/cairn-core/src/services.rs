@@ -208,10 +208,11 @@ impl Services {
     /// Stores and forwards an authentic record that is newer than the one held.
     pub fn accept_record(&mut self, record: &Record, sender: Option<NodeId>) {
         let key = EntryKey::Record(record.key);
+        let roles = [Some(self.context.role), self.context.fleet().get_role(record.key.author)];
         match RecordSpec::for_kind(record.key.kind).storage {
             Storage::Urgent => self.persistence.write_entry(key),
             Storage::Deferred => self.persistence.write_entry_later(key),
-            Storage::DeferredOn(role) if self.context.role == role => self.persistence.write_entry_later(key),
+            Storage::DeferredOn(role) if roles.contains(&Some(role)) => self.persistence.write_entry_later(key),
             Storage::DeferredOn(_) | Storage::Volatile => {}
         }
         forward_record(&self.context, &mut self.links, record, sender);
@@ -329,6 +330,8 @@ impl Services {
         for key in self.records.remove_expired(&self.context, self.inventory.held()) {
             if key.kind == RecordKind::RECEIPT {
                 self.ledger.remove_receipt(key);
+            }
+            if matches!(key.kind, RecordKind::RECEIPT | RecordKind::ARCHIVE) {
                 self.persistence.write_entry_later(EntryKey::Record(key));
             }
         }

@@ -4,7 +4,6 @@
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
-use cairn_model::fleet::Role;
 use cairn_model::item::Item;
 use cairn_model::message::OfferEntry;
 use cairn_model::storage::get_allocated_bytes;
@@ -92,6 +91,21 @@ pub struct SpaceRequest<'a> {
 impl SpaceRequest<'_> {
     pub fn for_custody(needed_bytes: u64, min_bytes: u64) -> Self {
         Self { needed_bytes, min_bytes, class: TransferClass::Archive, entries: &[], reserved_bytes: 0 }
+    }
+}
+
+/// What an eviction makes space for.
+#[derive(Clone, Copy)]
+pub struct EvictionPurpose {
+    /// See [`SpaceRequest::class`].
+    pub class: TransferClass,
+    /// Whether a pinned payload is only the last of its tier. A repeated query would otherwise stop a satellite's relaying.
+    pub overrides_pins: bool,
+}
+
+impl From<TransferClass> for EvictionPurpose {
+    fn from(class: TransferClass) -> Self {
+        Self { class, overrides_pins: false }
     }
 }
 
@@ -222,18 +236,19 @@ impl Eviction {
         evictable_bytes >= shortfall.min_bytes
     }
 
-    /// Returns the payloads that may make way for one of `class`, first to go first. `compute_score` scores a whole
+    /// Returns the payloads that may be evicted for `purpose`, first to go first. `compute_score` scores a whole
     /// payload; a partial one scores zero. `get_tier` returns `None` for a payload that must stay.
     /// `get_delay_ms` gives the argument of [`RankScale::rank_stored`].
     pub fn rank_victims(
         &self,
         context: &Context,
         inventory: &Inventory,
-        class: TransferClass,
+        purpose: impl Into<EvictionPurpose>,
         mut compute_score: impl FnMut(&Item) -> f32,
         get_tier: impl Fn(Alias) -> Option<Tier>,
         get_delay_ms: impl Fn(Alias) -> Option<i64>,
     ) -> Vec<Victim> {
+        let EvictionPurpose { class, overrides_pins } = purpose.into();
         let (now, scale) = (context.now, RankScale::new(context, inventory));
         // A loop that only reads the items overlaps their cache misses, which otherwise take half of a ranking.
         let items: Vec<_> = inventory.iter_cached_items().collect();
@@ -253,10 +268,7 @@ impl Eviction {
             let Some(tier) = get_tier(victim.alias) else { return false };
             victim.tier = tier;
             match self.is_pinned(victim.alias, now) {
-                // A repeated query would stop all relaying, so a listed payload is only the last of its tier.
-                true if context.role == Role::Satellite && class == TransferClass::Replication => {
-                    victim.score = f32::MAX
-                }
+                true if overrides_pins => victim.score = f32::MAX,
                 true => victim.tier = tier.max(Tier::Pinned),
                 false => {}
             }

@@ -1,7 +1,8 @@
 //! Answering the peers' offers: make space, decide each entry, and reserve what is granted.
 
 use cairn_model::fleet::{NodeId, Role};
-use cairn_model::message::{GrantedRange, Message, Offer, OfferStatus, Reply};
+use cairn_model::message::{GrantedRange, Message, Offer, OfferEntry, OfferStatus, Reply};
+use cairn_model::transfer::TransferClass;
 
 use crate::admission::eviction::{SpaceRequest, SpaceStatus};
 use crate::admission::offers::{
@@ -9,6 +10,7 @@ use crate::admission::offers::{
     order_entries,
 };
 use crate::contacts::get_link_bytes;
+use crate::persistence::EntryKey;
 use crate::robot_relay::collect_targets;
 use crate::role::{LinkEvent, RoleHandler};
 use crate::services::Services;
@@ -70,6 +72,18 @@ fn make_space(services: &mut Services, role: &mut dyn RoleHandler, request: Spac
     status
 }
 
+/// Returns whether `entry` shows that some station still needs a copy that this node will hold.
+fn is_relay_offer(services: &Services, peer: NodeId, entry: &OfferEntry, decision: &OfferDecision) -> bool {
+    let (role, peer_role) = (services.context.role, services.links[peer].peer_role());
+    let is_relayed = match entry.get_class() {
+        TransferClass::Replication => role != Role::Station,
+        TransferClass::Spare => role == Role::Robot,
+        _ => false,
+    };
+    // Robots have no receipts, and would otherwise renew each other's offers for ever.
+    is_relayed && (decision.is_grant() || (*decision == OfferDecision::Held && peer_role != Role::Robot))
+}
+
 /// Decides and applies the entries in `order`, since each grant leaves less space for the next. Sends the reply.
 fn answer_offer(
     services: &mut Services,
@@ -117,6 +131,11 @@ fn answer_offer(
             services.links[peer].receiver_mut().record_grant();
             let link_bytes = get_link_bytes(entry.range().len() as u32);
             limits.grantable_bytes = limits.grantable_bytes.map(|bytes| bytes - link_bytes);
+        }
+        if is_relay_offer(services, peer, entry, &decision)
+            && services.robot_relay.offers.record_offer(&services.context, entry.alias())
+        {
+            services.persistence.write_entry_later(EntryKey::RelayOffers);
         }
         decisions[index] = decision;
     }

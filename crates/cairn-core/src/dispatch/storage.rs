@@ -16,6 +16,7 @@ use crate::inventory::{CorruptPayload, Inventory, StoredRange};
 use crate::location::Location;
 use crate::persistence::EntryKey;
 use crate::records::table::RecordTable;
+use crate::relay_offers::RelayOffers;
 use crate::role::{InventoryChange, RoleHandler};
 use crate::services::Services;
 
@@ -162,6 +163,7 @@ fn encode_entry(services: &Services, role: &dyn RoleHandler, key: &EntryKey) -> 
     match key {
         EntryKey::Record(key) => Some(services.records.get(*key)?.record.as_bytes().clone()),
         EntryKey::Conflicts => services.records.encode_conflicts(),
+        EntryKey::RelayOffers => Some(services.robot_relay.offers.encode_entry().into()),
         EntryKey::Position => services.location.encode_entry().map(Bytes::from),
         _ => role.encode_entry(services, key).map(Bytes::from),
     }
@@ -191,6 +193,7 @@ pub fn restore_entries(services: &mut Services, entries: Vec<(Bytes, Bytes)>) ->
                 RecordTable::decode_conflicts(value).for_each(|record| services.insert_record(&record, None))
             }
             Some(EntryKey::Position) => position = Location::decode_entry(&value),
+            Some(EntryKey::RelayOffers) => services.robot_relay.offers = RelayOffers::decode_entry(&value),
             Some(key) => role_entries.push((key, value)),
             None => {}
         }

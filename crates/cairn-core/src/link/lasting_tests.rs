@@ -1,9 +1,14 @@
 //! A link that lasts for cycles forgets what has become untrue, and does not block other links.
 
+use std::sync::Arc;
+
 use cairn_model::alias::AliasSet;
-use cairn_model::item::CHUNK_BYTES;
-use cairn_model::message::{Hello, Inventory, Message, Offer, OfferEntry, OfferStatus};
+use cairn_model::fleet::{Member, NodeId, Role};
+use cairn_model::item::{CHUNK_BYTES, Item};
+use cairn_model::message::{Hello, Inventory, Message, Offer, OfferEntry, OfferStatus, RelayNeed};
+use cairn_model::observation::Metadata;
 use cairn_model::record::RecordKind;
+use cairn_model::record_body::RelayRequest;
 use cairn_model::storage::StorageClass;
 use cairn_model::transfer::TransferClass;
 
@@ -13,6 +18,15 @@ use crate::tests::harness::*;
 
 fn create_set(sequences: impl IntoIterator<Item = u32>) -> AliasSet {
     sequences.into_iter().map(create_alias).collect()
+}
+
+fn announces_receipt(message: &Message) -> bool {
+    matches!(message, Message::Announce(list) if list.entries.iter().any(|entry| entry.key().kind == RecordKind::RECEIPT))
+}
+
+fn pass_relay_request(node: &mut Harness, sender: NodeId) {
+    let request = RelayRequest { stations: vec![SECOND_STATION.0.into()], ..RelayRequest::default() };
+    node.pass_record(sender, &sign_record(RecordKind::RELAY_REQUEST, 0, STATION, node.now as u64, &request));
 }
 
 #[test]
@@ -48,10 +62,9 @@ fn records_are_announced_again_after_a_cycle() {
     satellite.open_link(STATION);
     satellite.pass_record(STATION, &sign_incarnations(STATION, 1, &[1], &[]));
     satellite.pass_record(STATION, &sign_receipt(STATION, 1, &[0]));
-    let has_receipt = |message: &Message| matches!(message, Message::Announce(list) if list.entries.iter().any(|entry| entry.key().kind == RecordKind::RECEIPT));
     let is_announced = [0, 1].map(|_| {
         (0..40).for_each(|_| satellite.advance_clock(100_000));
-        satellite.take_sent(STATION).iter().any(has_receipt)
+        satellite.take_sent(STATION).iter().any(announces_receipt)
     });
     assert_eq!(is_announced, [false, true]);
 }
@@ -113,4 +126,99 @@ fn handover_includes_the_ranges_that_a_satellite_has_acknowledged() {
     robot.open_link(SECOND_ROBOT);
     robot.pass_message(SECOND_ROBOT, Message::Hello(Hello { lease_s: 600, ..Hello::default() }));
     assert_eq!(robot.iter_offer_entries().map(|entry| entry.range().start).min(), Some(0));
+}
+
+#[test]
+fn satellite_sends_a_range_in_custody_on_a_crosslink_that_was_already_open() {
+    let [earlier, later] = [5, 6].map(NodeId);
+    for sender in [ROBOT, later] {
+        let mut satellite = Harness::new(SATELLITE);
+        let create_member = |name: &str| Member { name: name.into(), role: Role::Satellite, is_revoked: false };
+        Arc::make_mut(&mut satellite.config.fleet).nodes.extend(["satellite-1", "satellite-2"].map(create_member));
+        satellite.restart_node();
+        [earlier, sender].into_iter().for_each(|peer| satellite.open_link(peer));
+        satellite.pass_message(earlier, Message::Hello(Hello { station_delay_s: Some(0), ..Hello::default() }));
+        satellite.store_range(0, 0..CHUNK_BYTES, StorageClass::Custody, Some(sender));
+        if sender == ROBOT {
+            satellite.pass_event(Event::LinkClosed { peer: ROBOT });
+        }
+        assert_eq!(receive_transfers(&mut satellite, earlier, 15), [0], "sender {sender:?}");
+        satellite.take_sent(earlier);
+        satellite.advance_clock(CYCLE_MS / 2);
+        assert!(satellite.take_sent(earlier).iter().any(|message| matches!(message, Message::Inventory(_))));
+    }
+}
+
+#[test]
+fn hub_refills_the_stock_of_a_linked_robot_as_receipts_arrive() {
+    let mut satellite = Harness::new(SATELLITE);
+    satellite.open_link(STATION);
+    pass_relay_request(&mut satellite, STATION);
+    satellite.pass_record(STATION, &sign_incarnations(SECOND_STATION, 1, &[1], &[]));
+    satellite.store_range(2000, 0..SIZE_BYTES, StorageClass::Cache, Some(STATION));
+    satellite.open_link(SECOND_ROBOT);
+    satellite.pass_message(SECOND_ROBOT, Message::Relaying(create_set(0..1024).to_encoded()));
+    assert!(receive_transfers(&mut satellite, SECOND_ROBOT, 20).is_empty());
+    satellite.pass_record(STATION, &sign_receipt(SECOND_STATION, 1, &Vec::from_iter(0..1024)));
+    assert_eq!(receive_transfers(&mut satellite, SECOND_ROBOT, 20), [2000]);
+}
+
+/// Returns the lengths of the lists that `robot` sends a hub within `duration_ms`.
+fn list_relaying_counts(robot: &mut Harness, duration_ms: i64) -> Vec<u64> {
+    (0..duration_ms / 100_000).for_each(|_| robot.advance_clock(100_000));
+    let count_listed =
+        |message| if let Message::Relaying(aliases) = message { Some(aliases.to_set().unwrap().len()) } else { None };
+    robot.take_sent(STATION).into_iter().filter_map(count_listed).collect()
+}
+
+#[test]
+fn robot_lists_its_copies_again_after_half_a_cycle() {
+    let mut robot = Harness::new(SECOND_ROBOT);
+    robot.store_range(0, 0..SIZE_BYTES, StorageClass::Cache, Some(SATELLITE));
+    robot.open_link(STATION);
+    robot.pass_message(STATION, Message::RelayNeed(RelayNeed::default()));
+    assert_eq!(list_relaying_counts(&mut robot, CYCLE_MS * 3 / 4), [1, 1]);
+}
+
+#[test]
+fn robot_lists_an_old_capture_for_a_while_after_it_was_offered_for_relaying() {
+    let mut robot = Harness::new(SECOND_ROBOT);
+    robot.advance_clock(30 * CYCLE_MS);
+    let metadata = Metadata { captured_at: robot.now, ..create_metadata(1) };
+    let item: Arc<Item> = Sample::with_metadata(1, SIZE_BYTES, metadata).envelope.to_item(&create_fleet()).into();
+    robot.open_link(SATELLITE);
+    let entries = vec![OfferEntry::new(create_alias(0), SIZE_BYTES, &(0..SIZE_BYTES), TransferClass::Spare)];
+    robot.pass_message(SATELLITE, Message::Offer(Offer { entries, ..Offer::default() }));
+    robot.store_range(0, 0..SIZE_BYTES, StorageClass::Cache, Some(SATELLITE));
+    robot.pass_event(Event::LinkClosed { peer: SATELLITE });
+    let counts = [0, 24 * CYCLE_MS].map(|delay_ms| {
+        robot.advance_clock(delay_ms);
+        robot.restart_node();
+        let (item, range, class) = (item.clone(), 0..SIZE_BYTES, StorageClass::Cache);
+        robot.pass_event(Event::Stored { item, range, is_complete: true, class, sender: Some(SATELLITE) });
+        robot.take_sent(STATION);
+        robot.open_link(STATION);
+        robot.pass_message(STATION, Message::RelayNeed(RelayNeed::default()));
+        list_relaying_counts(&mut robot, 100_000)
+    });
+    assert_eq!(counts, [[2], [1]]);
+}
+
+#[test]
+fn satellite_announces_old_records_of_another_station_until_they_predate_its_last_pass() {
+    for (is_relaying, expected) in [(false, [false, false]), (true, [true, false])] {
+        let mut satellite = Harness::new(SATELLITE);
+        satellite.open_link(STATION);
+        if is_relaying {
+            pass_relay_request(&mut satellite, STATION);
+        }
+        satellite.pass_record(STATION, &sign_incarnations(STATION, 1, &[1], &[]));
+        satellite.pass_record(STATION, &sign_receipt(STATION, 1, &[0]));
+        satellite.pass_event(Event::LinkClosed { peer: STATION });
+        let is_announced = [0, 1].map(|_| {
+            satellite.reopen_link(SECOND_STATION, 4 * CYCLE_MS);
+            satellite.sent.iter().any(announces_receipt)
+        });
+        assert_eq!(is_announced, expected, "is_relaying {is_relaying}");
+    }
 }

@@ -246,10 +246,12 @@ fn download_that_a_put_has_cancelled_is_asked_for_again() {
 
 #[test]
 fn only_on_a_satellite_does_a_relayed_copy_displace_a_listed_payload() {
-    for (id, class, expected) in [
-        (SATELLITE, TransferClass::Replication, OfferStatus::Granted),
-        (SATELLITE, TransferClass::Delivery, OfferStatus::NoSpace),
-        (SECOND_ROBOT, TransferClass::Replication, OfferStatus::NoSpace),
+    for (id, class, end, expected) in [
+        (SATELLITE, TransferClass::Replication, SIZE_BYTES, OfferStatus::Granted),
+        (SATELLITE, TransferClass::Replication, cairn_model::item::CHUNK_BYTES, OfferStatus::Granted),
+        (SATELLITE, TransferClass::Spare, SIZE_BYTES, OfferStatus::Granted),
+        (SATELLITE, TransferClass::Delivery, SIZE_BYTES, OfferStatus::NoSpace),
+        (SECOND_ROBOT, TransferClass::Replication, SIZE_BYTES, OfferStatus::NoSpace),
     ] {
         let mut node = Harness::new(id);
         node.open_link(STATION);
@@ -263,10 +265,10 @@ fn only_on_a_satellite_does_a_relayed_copy_displace_a_listed_payload() {
         }
         node.pass_event(Event::Pinned { aliases: node.held.clone() });
         node.sent.clear();
-        let entries = vec![OfferEntry::new(create_alias(item_count), SIZE_BYTES, &(0..SIZE_BYTES), class)];
+        let entries = vec![OfferEntry::new(create_alias(item_count), SIZE_BYTES, &(0..end), class)];
         node.pass_message(STATION, Message::Offer(Offer { entries, ..Offer::default() }));
         let get_status = |sent: &Message| if let Message::Reply(reply) = sent { reply.statuses().next() } else { None };
-        assert_eq!(node.sent.iter().find_map(get_status), Some(expected), "{id:?} {class:?}");
+        assert_eq!(node.sent.iter().find_map(get_status), Some(expected), "{id:?} {class:?} {end}");
     }
 }
 

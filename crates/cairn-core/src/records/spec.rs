@@ -24,7 +24,7 @@ pub enum Storage {
     Volatile,
     /// Written with the next transaction.
     Deferred,
-    /// As `Deferred` on nodes of this role, and as `Volatile` on the others.
+    /// As `Deferred` if the node or the author has this role, and otherwise as `Volatile`.
     DeferredOn(Role),
     /// Written at once, and announced at once on every link.
     Urgent,
@@ -41,6 +41,9 @@ pub enum Lifetime {
     WhileRenewed,
     /// A robot or satellite drops it some time after receiving it, unless it has payloads of the subject stream.
     WhileStreamIsHeld,
+    /// A robot or satellite drops it some time after receiving it, or earlier with a receipt of its author. A station would
+    /// otherwise take it for the end of receipts that it has not received.
+    WithReceipts,
 }
 
 /// When a new version can change what a robot is told.
@@ -92,8 +95,8 @@ impl RecordSpec {
             },
             RecordKind::ARCHIVE => Self {
                 authors: STATIONS,
-                storage: Storage::DeferredOn(Role::Station),
-                robot_relevance: RobotRelevance::Never,
+                storage: Storage::Deferred,
+                lifetime: Lifetime::WithReceipts,
                 is_custody_claim: true,
                 ..base
             },

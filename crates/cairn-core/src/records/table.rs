@@ -303,15 +303,23 @@ impl RecordTable {
                         && held.get_stream(StreamId(key.subject)).is_none()
                         && !kept_streams.contains(&key.subject)
                 }
+                Lifetime::WithReceipts => is_old && context.role != Role::Station,
             }
         };
-        let keys: Vec<_> = self.iter().filter(has_expired).map(|received| received.record.key).collect();
+        let mut keys: BTreeSet<_> = self.iter().filter(has_expired).map(|received| received.record.key).collect();
+        // A receipt that expires by its version may still be live at its author, unlike one that nobody announces.
+        let is_early = |key: &&RecordKey| {
+            key.kind == RecordKind::RECEIPT && context.is_within_cycles(self.records[key].received_at, RETENTION_CYCLES)
+        };
+        let summaries =
+            keys.iter().filter(is_early).filter_map(|key| self.get_singleton(RecordKind::ARCHIVE, key.author));
+        keys.extend(Vec::from_iter(summaries.map(|received| received.record.key)));
         for &key in &keys {
             if RecordSpec::for_kind(key.kind).lifetime == Lifetime::WhileRenewed {
                 self.expired_versions.insert(key, self.records[&key].record.version);
             }
             self.remove_record(key);
         }
-        keys
+        keys.into_iter().collect()
     }
 }

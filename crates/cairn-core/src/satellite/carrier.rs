@@ -83,14 +83,6 @@ pub fn choose_air_time_share(context: &Context, link: &Link) -> Option<f64> {
     Some(share).filter(|share| (share - link.budget().air_time_share()).abs() > 0.01)
 }
 
-/// Queues, on an open `link` to a station, the ranges of payloads that no sender has completed.
-pub fn enqueue_partials(context: &Context, inventory: &Inventory, link: &mut Link) {
-    let mut partials = list_partials(context, inventory, link, TransferClass::Archive);
-    // Ranges outside custody would be offered again whenever another link closes.
-    partials.retain(|partial| partial.priority.class == TransferClass::Archive);
-    link.scheduler_mut().submit(partials, context.now, Some(context.now));
-}
-
 impl Carrier {
     pub fn new(inventory: &Inventory) -> Self {
         Self { undelivered: inventory.custody().intersection(inventory.held()), ..Self::default() }
@@ -150,6 +142,16 @@ impl Carrier {
             && self.earlier_satellites.insert(link.peer())
         {
             self.enqueue_backlog(context, inventory, link);
+        }
+    }
+
+    /// Queues the ranges of payloads that no sender has completed, if the open `link` leads to a station.
+    pub fn enqueue_partials(&self, context: &Context, inventory: &Inventory, link: &mut Link) {
+        if link.peer_role() == Role::Station || self.earlier_satellites.contains(&link.peer()) {
+            let mut partials = list_partials(context, inventory, link, TransferClass::Archive);
+            // Ranges outside custody would be offered again whenever another link closes.
+            partials.retain(|partial| partial.priority.class == TransferClass::Archive);
+            link.scheduler_mut().submit(partials, context.now, Some(context.now));
         }
     }
 

@@ -25,7 +25,7 @@ pub fn list_remote_stations(services: &Services, backbone: &Backbone) -> Vec<Nod
     stations.filter(|station| *station != services.context.id() && !is_near(station)).collect()
 }
 
-/// A station whose planned terrestrial links are silent is probably down, unless a satellite has brought its health.
+/// A station whose planned terrestrial links are silent is probably down, unless a satellite or robot has brought its health.
 pub fn is_presumed_alive(services: &Services, station: NodeId) -> bool {
     let context = &services.context;
     let health = services.records.get_singleton(RecordKind::HEALTH, station);
@@ -35,7 +35,7 @@ pub fn is_presumed_alive(services: &Services, station: NodeId) -> bool {
     let has_planned_link = iter_coming_contacts(context, station, Role::Station, 0)
         .any(|contact| contact.get_peer(station) == context.id());
     services.links.get(station).is_some()
-        || sender_role == Some(Role::Satellite)
+        || matches!(sender_role, Some(Role::Satellite | Role::Robot))
         || (!has_planned_link
             && (context.is_within_cycles(context.started_at, LIVENESS_CYCLES) || sender_role == Some(Role::Station)))
 }

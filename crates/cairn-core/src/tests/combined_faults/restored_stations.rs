@@ -101,3 +101,74 @@ fn new_uploads_do_not_stand_in_for_receipts_that_a_station_has_yet_to_sign_again
     restored.store_in_custody(0);
     assert!(!restored.node.is_catching_up());
 }
+
+/// Lets `carrier` make two round trips between `stations`. Each meeting follows `interval_ms` and a call of `finish_pass`.
+fn run_round_trips(
+    carrier: &mut Harness,
+    stations: &mut [Harness; 2],
+    interval_ms: i64,
+    finish_pass: fn(&mut Harness),
+) {
+    for index in [0, 1, 0, 1, 0] {
+        stations.iter_mut().chain([&mut *carrier]).for_each(|node| node.advance_clock(interval_ms));
+        finish_pass(carrier);
+        run_contact(carrier, &mut stations[index]);
+        stations[1 - index].advance_clock(30_000);
+    }
+}
+
+#[test]
+fn restarted_station_compares_through_any_carrier() {
+    let cases: [(NodeId, i64, fn(&mut Harness)); 4] = [
+        (SATELLITE, CYCLE_MS / 4, Harness::restart_node),
+        (SATELLITE, 4 * CYCLE_MS, |_| {}),
+        (ROBOT, CYCLE_MS / 4, |_| {}),
+        (ROBOT, CYCLE_MS / 4, Harness::restart_node),
+    ];
+    let is_catching_up = cases.map(|(carrier, interval_ms, finish_pass)| {
+        let mut stations = [STATION, SECOND_STATION].map(Harness::new);
+        let [restarted, holder] = &mut stations;
+        run_contact(restarted, holder);
+        restarted.restart_node();
+        run_round_trips(&mut Harness::new(carrier), &mut stations, interval_ms, finish_pass);
+        stations[0].node.is_catching_up()
+    });
+    assert_eq!(is_catching_up, [false; 4]);
+}
+
+#[test]
+fn carrier_drops_a_summary_with_the_receipts_that_precede_it() {
+    let announces_summary = |message: &Message| matches!(message, Message::Announce(list) if list.entries.iter().any(|entry| entry.key().kind == RecordKind::ARCHIVE));
+    let is_announced = [(0, 0), (30, 0), (0, 30)].map(|(receipt_age_cycles, delay_cycles)| {
+        let mut satellite = Harness::new(SATELLITE);
+        let version = (START as u64) << crate::records::spec::CLAIM_NONCE_BITS;
+        satellite.advance_clock(receipt_age_cycles * CYCLE_MS);
+        satellite.open_link(STATION);
+        satellite.pass_record(STATION, &sign_incarnations(STATION, 1, &[version], &[]));
+        satellite.pass_record(STATION, &sign_receipt(STATION, version, &[0]));
+        satellite.pass_record(STATION, &sign_record(RecordKind::ARCHIVE, 0, STATION, version, &()));
+        satellite.advance_clock(CYCLE_MS);
+        satellite.restart_node();
+        satellite.advance_clock(delay_cycles * CYCLE_MS);
+        satellite.open_link(STATION);
+        satellite.sent.iter().any(announces_summary)
+    });
+    assert_eq!(is_announced, [true, false, false]);
+}
+
+#[test]
+fn station_that_only_a_robot_reaches_stays_a_running_target() {
+    let (mut robot, mut stations) = (Harness::new(ROBOT), [STATION, SECOND_STATION].map(Harness::new));
+    (0..2000).for_each(|sequence| stations[0].store_in_custody(sequence));
+    stations.iter_mut().chain([&mut robot]).for_each(|node| node.advance_clock(9 * CYCLE_MS));
+    run_round_trips(&mut robot, &mut stations, CYCLE_MS / 4, Harness::restart_node);
+    stations[0].advance_clock(CYCLE_MS / 4);
+    let mut satellite = Harness::new(SATELLITE);
+    run_contact(&mut satellite, &mut stations[0]);
+    satellite.advance_clock(CYCLE_MS);
+    let mut records = satellite.entries.values().filter_map(|value| Record::parse(value.clone()).ok());
+    let record = records.find(|record| (record.key.kind, record.key.author) == (RecordKind::RELAY_REQUEST, STATION));
+    let request =
+        record.map(|record| <cairn_model::record_body::RelayRequest as prost::Message>::decode(record.body()).unwrap());
+    assert_eq!(request.unwrap_or_default().running_stations, [u32::from(SECOND_STATION.0)]);
+}
