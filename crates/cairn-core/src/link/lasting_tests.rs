@@ -222,3 +222,15 @@ fn satellite_announces_old_records_of_another_station_until_they_predate_its_las
         assert_eq!(is_announced, expected, "is_relaying {is_relaying}");
     }
 }
+
+#[test]
+fn carrier_uploads_a_handover_on_a_link_that_was_already_open() {
+    let mut carrier = Harness::new(SECOND_ROBOT);
+    carrier.store_range(0, 0..SIZE_BYTES, StorageClass::Cache, Some(STATION));
+    [SATELLITE, ROBOT].into_iter().for_each(|peer| carrier.open_link(peer));
+    carrier.pass_message(ROBOT, Message::Offer(create_offer(0)));
+    let cached = receive_transfers(&mut carrier, SATELLITE, 2);
+    carrier.pass_message(ROBOT, Message::Offer(create_offer(1)));
+    carrier.store_range(1, 0..SIZE_BYTES, StorageClass::Cache, Some(ROBOT));
+    assert_eq!([cached, receive_transfers(&mut carrier, SATELLITE, 2)], [[0], [1]]);
+}
