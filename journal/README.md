@@ -112,6 +112,8 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A revocation from a backup reverted the areas](backup-reverts-areas.md)
 - [A download budget held back a payload that an intent named](budget-blocks-named-payload.md)
 - [A download that a put had cancelled never returned on that link](cancelled-download-never-repeats.md)
+- [A carrier did not upload a handover on a link that was already open](carrier-leaves-open-uplink-idle.md)
+- [A restarted station never compared through robots or a restarting satellite](carriers-drop-summaries.md)
 - [A station stayed `catching_up`, and named nobody](catching-up-names-nobody.md)
 - [One condition for a claim of completeness](claim-condition.md)
 - [Claims that travelled ahead of their manifest](claims-ahead-of-manifest.md)
@@ -145,6 +147,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A polygon without area was empty in GeoParquet](degenerate-footprint-in-geoparquet.md)
 - [A dialer closed a slow link whose confirmation was on its way](dialer-drops-slow-handshake.md)
 - [A distant correction left no mark](distant-correction-leaves-no-mark.md)
+- [A docked robot never repaired the station that it had supplied](docked-robot-does-not-repair-station.md)
 - [Intact packed copies that were never used again](dropped-packs.md)
 - [An intent for a named area left out the hazards at its edge](edge-of-named-area-is-not-served.md)
 - [Two manifests with one number never met](equal-manifest-numbers.md)
@@ -191,6 +194,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [`known` valued withdrawn scans, and missed those in a narrow polygon (open at the edge of a wide one)](known-contradicts-scans.md)
 - [Large numbers in `properties` came back rounded](large-property-is-rounded.md)
 - [The last copy was evicted or not sent](last-copies.md)
+- [An upload that the second satellite lost never crossed a lasting crosslink again](lasting-crosslink-never-resends.md)
 - [A lasting link never reloaded what a satellite had evicted](lasting-link-never-reloads-satellite.md)
 - [A lasting link never announced a receipt again that its peer had dropped](lasting-link-withholds-expired-receipts.md)
 - [A robot that heard late of two losses refused every capture](late-news-refuses-captures.md)
@@ -214,6 +218,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [`node --check` passed an archive that the start refused](node-check-passes-unusable-archive.md)
 - [Two nodes with one index](node-index-clash.md)
 - [Void receipts counted after an old backup with a clock set back](old-backup-with-slow-clock.md)
+- [Robots did not relay old captures](old-capture-is-not-relayed.md)
 - [The link of the previous contact starved the next dial](old-link-starves-next-dial.md)
 - [One old summary withheld the history of every kind](old-summary-blocks-history.md)
 - [One source took 98% of `max_bytes` that another needed](one-source-fills-max-bytes.md)
@@ -238,6 +243,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A power loss beside small damage freed a put silently](power-loss-and-damage-hide-a-put.md)
 - [A pull discarded undos](pull-discards-undo.md)
 - [A station's query omitted unreadable hazards under a fresh claim](query-omits-unreadable-hazard.md)
+- [Ranges waited on an open crosslink](ranges-wait-on-open-crosslink.md)
 - [A satellite kept ranges from a station link that was already open](ranges-wait-on-open-station-link.md)
 - [A lease did not end for a robot with rare passes](rare-passes-renew-lease.md)
 - [A passing read error freed intact records](read-errors-free-intact-records.md)
@@ -276,6 +282,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A revised plan cleared or hid alerts](revision-clears-alerts.md)
 - [A revised plan overbooked a station's only antenna](revision-overbooks-antenna.md)
 - [The guard on revoking a robot's only peer counted unusable contacts](revocation-guard-unusable-contacts.md)
+- [Relaying through a robot stopped after 1,024 observations](robot-relay-stops-at-stock-count.md)
 - [The ROS bridge crashed at its exit](ros-crash-at-exit.md)
 - [The ROS bridge dropped messages silently](ros-lost-messages.md)
 - [The keepout mask was open over a hazard](ros-open-mask.md)
@@ -286,6 +293,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [The ROS bridge signed hazards for the wrong ground](ros-wrong-position.md)
 - [`route_offset_m` was kilometres early near a pole](route-offset-near-pole.md)
 - [`route_offset_m` drifted on a long edge](route-offset-on-long-edge.md)
+- [A repeated query stopped the relaying of large payloads](satellite-query-stops-relayed-ranges.md)
 - [A repeated query stopped a satellite's relaying](satellite-query-stops-relaying.md)
 - [`cairn_saved_observations` counted what only one station held](saved-metric-counts-retired.md)
 - [A saved observation stayed under `lost`](saved-observation-stays-listed-as-lost.md)
@@ -296,6 +304,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A silent or slow archive](silent-archive.md)
 - [A robot with two links sent a station neither its last copy nor anything else](simultaneous-links-withhold-last-copy.md)
 - [An alias that was skipped in an interrupted pass never arrived](skipped-alias-escapes-claim.md)
+- [Records did not cross between stations that a satellite passes cycles apart](slow-carrier-drops-station-records.md)
 - [A slow upload timed out while it progressed](slow-upload-times-out.md)
 - [An inventory of 1.8 KB exhausted a station's memory](small-inventory-exhausts-memory.md)
 - [STAC returned the complement of a polygon](stac-intersects-returns-complement.md)
