@@ -81,7 +81,7 @@ fn apply_change(operator: &mut Operator, change: Change) -> Result<()> {
             let isolated = abbreviate_list(&list_dependent_robots(operator, &name)?);
             ensure!(
                 isolated.is_empty() || force,
-                "{name:?} is the only planned peer of these robots, which could then not even hear of an undo: {isolated}; \
+                "{name:?} is the only planned peer of these robots, which could then save nothing: {isolated}; \
                  publish a plan with other peers first, or pass --force"
             );
             operator.revoke_node(&name, cutoff.as_millisecond())?;
@@ -119,7 +119,9 @@ fn apply_change(operator: &mut Operator, change: Change) -> Result<()> {
 
 /// Returns the names of the robots that have a contact with the node `name`, and a usable one with no other.
 fn list_dependent_robots(operator: &Operator, name: &str) -> Result<Vec<String>> {
-    let (fleet, node) = (operator.get_fleet()?, operator.get_manifest().find_node(name)?);
+    // A node that has lost its index has no contacts, and its cutoff can still be set.
+    let Ok(node) = operator.get_manifest().find_node(name) else { return Ok(Vec::new()) };
+    let fleet = operator.get_fleet()?;
     let plan = ContactPlan::new(operator.list_contacts()?);
     let now = jiff::Timestamp::now().as_millisecond();
     let is_dependent = |robot: &NodeId| {

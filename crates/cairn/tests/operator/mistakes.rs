@@ -439,6 +439,19 @@ fn plan_of_next_week_keeps_the_running_one_or_is_refused() {
 }
 
 #[test]
+fn robot_that_has_lost_its_index_can_be_revoked() {
+    let fleet = Fleet::create();
+    fleet.copy_directory("backup");
+    fleet.run_command("fleet add deployed --role robot --storage-gb 0.1");
+    fleet.run_command("fleet add spare --role robot --storage-gb 0.1 --fleet backup");
+    let _north = fleet.install_bundle("north");
+    fleet.run_command("fleet pull --fleet backup --config north");
+    let output = fleet.run_command("fleet revoke spare --cutoff 2020-01-01 --fleet backup");
+    assert!(output.contains("revoke \"spare\" with cutoff") && !output.contains("deployed"), "{output}");
+    fleet.assert_refused("fleet revoke absent --cutoff 2020-01-01 --fleet backup", "is not in the manifest");
+}
+
+#[test]
 fn ended_or_one_way_contact_does_not_excuse_revoking_the_only_peer() {
     for other_contact in ["0,1,rover,north,2000000,2000000", "0,604800,rover,north,2000000,0"] {
         let fleet = Fleet::create();
