@@ -179,17 +179,19 @@ impl Assembler {
         self.fleet.retractions.stream_sources.len() > known_count
     }
 
+    /// An error on one stream leaves only that stream without a source.
     fn read_stream_sources(&mut self, store: &Store) -> Result<(), StoreError> {
+        let mut result = Ok(());
         for node in BTreeSet::from_iter(self.fleet.retractions.contested_periods.iter().map(|(node, ..)| *node)) {
             for stream in store.list_streams(node)? {
                 if self.fleet.retractions.lacks_source(stream)
-                    && let Some(source) = store.read_stream_source(stream)?
+                    && let Ok(Some(source)) = store.read_stream_source(stream).map_err(|error| result = Err(error))
                 {
                     Arc::make_mut(&mut self.fleet).retractions.stream_sources.insert(stream, source);
                 }
             }
         }
-        Ok(())
+        result
     }
 
     pub fn get_fleet(&self) -> Arc<Fleet> {
