@@ -84,10 +84,15 @@ impl PeerDirectory {
     }
 
     /// A node without an address dials. Otherwise robots dial satellites and stations, satellites dial stations, and
-    /// within a role the lower id dials.
+    /// within a role the lower id dials. A revoked peer is dialed only once it has been heard.
     pub fn is_dialer(&self, peer: NodeId) -> bool {
-        let get_rank = |node| (self.addresses.contains_key(&node), self.snapshot.fleet.get_role(node), node);
-        get_rank(self.handle.id) < get_rank(peer)
+        let has_address = |node| self.addresses.contains_key(&node) && !self.is_revoked(node);
+        let get_rank = |node| (has_address(node), self.snapshot.fleet.get_role(node), node);
+        !self.is_revoked(peer) && get_rank(self.handle.id) < get_rank(peer)
+    }
+
+    pub fn is_revoked(&self, node: NodeId) -> bool {
+        self.snapshot.fleet.nodes.get(node.index()).is_some_and(|member| member.is_revoked)
     }
 
     pub fn find_hint(&self, peer: NodeId, path_kind: PathKind) -> PlanHint {
@@ -109,13 +114,17 @@ impl PeerDirectory {
     fn index_peers(&mut self) {
         let Snapshot { fleet, plan, .. } = &*self.snapshot;
         let node = self.handle.id;
-        let members = fleet.nodes.iter().zip((0..).map(NodeId)).filter(|(member, _)| !member.is_revoked);
+        let contacts = plan.iter_contacts(node, Timestamp::MIN, Timestamp::MAX);
+        self.planned_peers = contacts.map(|contact| contact.get_peer(node)).collect();
+        // A revoked peer may be the only one that can bring the undo of its revocation.
+        let members =
+            fleet.nodes.iter().zip((0..).map(NodeId)).filter(|(member, id)| {
+                !member.is_revoked || member.role != Role::Robot || self.planned_peers.contains(id)
+            });
         let addresses = members.filter_map(|(member, id)| match &self.emulation {
             Some(emulation) => Some((id, LinkAddress::Ip(*emulation.peers.get(&member.name)?))),
             None => Some((id, self.handle.keyring.get_address(id)?)),
         });
         self.addresses = addresses.collect();
-        let contacts = plan.iter_contacts(node, Timestamp::MIN, Timestamp::MAX);
-        self.planned_peers = contacts.map(|contact| contact.get_peer(node)).collect();
     }
 }

@@ -145,9 +145,8 @@ impl LinkManager {
 
     fn handle_beacon(&mut self, received: &ReceivedBeacon) {
         let Beacon { sender, kind } = received.beacon;
-        // An unlisted sender may have a newer manifest. The answer makes it dial.
-        let member = self.directory.snapshot.fleet.nodes.get(sender.index());
-        if sender == self.handle.id || member.is_some_and(|member| member.is_revoked) {
+        // An unlisted or revoked sender may have a newer manifest, which this node requests after a handshake.
+        if sender == self.handle.id || (self.directory.is_revoked(sender) && !self.manifest_requests.is_due(sender)) {
             return;
         }
         match kind {

@@ -1,8 +1,8 @@
 //! Asks a peer that this node's manifest allows no link whether it has a later manifest that does.
 //!
 //! With a new disk, a node may have only the manifest of its enrolment, and every present peer may be a later one. Or its
-//! only peer may have returned to a replaced key. Such a peer is sent one request, and only pages that the operator has
-//! signed are taken from its answer. The request is an ordinary message, so every release answers it.
+//! only peer may have been readmitted, or have returned to a replaced key. Such a peer is sent one request, and only pages
+//! that the operator has signed are taken from its answer. The request is an ordinary message, so every release answers it.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -38,12 +38,15 @@ pub struct ManifestRequests {
 }
 
 impl ManifestRequests {
+    pub fn is_due(&self, peer: NodeId) -> bool {
+        self.due_at.lock().get(&peer).is_none_or(|time| *time <= Instant::now())
+    }
+
     /// Closes `connection` with `reason`, after a request if one is due. The peer's next dial is judged anew.
     pub fn refuse_link(&self, connection: Connection, reason: String, handle: &NodeHandle, workers: &runtime::Handle) {
         let certificate = get_peer_certificate(&connection).ok();
         let peer = certificate.as_ref().and_then(|certificate| extract_node(certificate).ok());
-        let is_due = |peer: &NodeId| self.due_at.lock().get(peer).is_none_or(|time| *time <= Instant::now());
-        let Some((peer, certificate)) = peer.filter(is_due).zip(certificate) else {
+        let Some((peer, certificate)) = peer.filter(|peer| self.is_due(*peer)).zip(certificate) else {
             return connection.close(0u32.into(), reason.as_bytes());
         };
         let (handle, due_at) = (handle.clone(), self.due_at.clone());

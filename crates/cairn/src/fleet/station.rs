@@ -43,16 +43,18 @@ pub struct Recipient<'a> {
 }
 
 impl<'a> Recipient<'a> {
-    /// Fails if the node relays no plans, or has changes that the directory lacks.
-    pub async fn connect(client: &'a Client, operator: &Operator) -> Result<Self> {
+    /// Fails if the node relays no plans, or has changes that the directory lacks. A revoked node is accepted only if
+    /// the caller `sends_manifest`, and that readmits it.
+    pub async fn connect(client: &'a Client, operator: &Operator, sends_manifest: bool) -> Result<Self> {
         let status = client.get_status().await?;
         let name = &status.node;
         ensure!(status.role != Role::Robot, "node {name:?} is a robot, which relays no plans; publish at a station");
         let in_force = fetch_records(client).await?.map(|records| operator.verify_pages(records)).transpose()?;
         if let Some(in_force) = &in_force {
             let is_revoked = |member: &MemberEntry| member.name == *name && member.revoked_from.is_some();
+            let is_readmitted = sends_manifest && !operator.get_manifest().members.iter().any(is_revoked);
             ensure!(
-                !in_force.to_manifest()?.members.iter().any(is_revoked),
+                is_readmitted || !in_force.to_manifest()?.members.iter().any(is_revoked),
                 "node {name:?} is revoked, so nothing would spread from it; publish at another station"
             );
             operator.check_descent(in_force).context(STALE_DIRECTORY_MESSAGE)?;
@@ -120,7 +122,7 @@ pub fn confirm_number(document: &str, sent_number: u64, number_in_force: u64) ->
 pub fn publish_manifest(operator: &Operator, connection: &Connection) -> Result<()> {
     connection.run_requests(Scope::Admin, async |client| {
         let status =
-            Recipient::connect(client, operator).await?.send_records(&operator.list_manifest_records()).await?;
+            Recipient::connect(client, operator, true).await?.send_records(&operator.list_manifest_records()).await?;
         confirm_number("manifest", operator.get_manifest_number(), status.manifest_number)?;
         print_line(format!("Manifest {} is in force at {:?}.", status.manifest_number, status.node))
     })
@@ -128,7 +130,7 @@ pub fn publish_manifest(operator: &Operator, connection: &Connection) -> Result<
 
 pub fn publish_directory(operator: &Operator, connection: &Connection) -> Result<()> {
     connection.run_requests(Scope::Admin, async |client| {
-        let recipient = Recipient::connect(client, operator).await?;
+        let recipient = Recipient::connect(client, operator, true).await?;
         let status = recipient.send_records(&operator.list_records()).await?;
         let (manifest_number, plan_number) = (operator.get_manifest_number(), operator.get_plan_number());
         confirm_number("manifest", manifest_number, status.manifest_number)?;

@@ -141,7 +141,7 @@ fn review_plan(
 /// Signs `draft` once the station is known to accept it, and sends the plan alone: the manifest may have changes that the
 /// operator is withholding.
 async fn send_plan(client: &Client, operator: &mut Operator, draft: PlanDraft) -> Result<()> {
-    let recipient = Recipient::connect(client, operator).await.context("nothing was signed")?;
+    let recipient = Recipient::connect(client, operator, false).await.context("nothing was signed")?;
     let known_count = client.get_fleet().await?.nodes.len();
     let nodes = draft.contacts.iter().map(|contact| contact.node_a.max(contact.node_b));
     if let Some(node) = nodes.max().filter(|node| node.index() >= known_count) {

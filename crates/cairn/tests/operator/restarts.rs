@@ -145,3 +145,20 @@ fn robot_hears_from_its_only_peer_that_the_replacement_of_that_peers_key_is_undo
     let id = workspace.put_observation("rover", Timestamp::now());
     workspace.wait_until("north", &format!("get {id}"), |observation| observation["state"].is_string());
 }
+
+#[test]
+fn robot_hears_from_its_only_peer_that_the_revocation_of_that_peer_is_undone() {
+    let workspace = Workspace::new();
+    let [_north, south, _rover] = start_fleet(&workspace);
+    drop(south);
+    workspace.wait_until("rover", "status", |status| status["open_links"].to_string().contains("north"));
+    workspace.run_command("fleet revoke north --cutoff 2020-01-01 --force");
+    workspace.run_command("fleet publish --config north");
+    workspace.wait_until("rover", "status --fleet", |status| status["nodes"][0]["revoked"] == true);
+    workspace.run_command("fleet revoke north --undo");
+    let publish_plan = format!("plan publish contacts.csv --start {} --config north", Timestamp::now());
+    workspace.assert_refused(&publish_plan, "is revoked, so nothing would spread");
+    workspace.run_command("fleet publish --config north");
+    let id = workspace.put_observation("rover", Timestamp::now());
+    workspace.wait_until("north", &format!("get {id}"), |observation| observation["state"].is_string());
+}
