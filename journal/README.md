@@ -146,6 +146,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A stop forgot `declare-lost`](declared-loss-is-forgotten.md)
 - [A polygon without area was empty in GeoParquet](degenerate-footprint-in-geoparquet.md)
 - [A dialer closed a slow link whose confirmation was on its way](dialer-drops-slow-handshake.md)
+- [A robot that had lost its index could not be revoked](displaced-robot-cannot-be-revoked.md)
 - [A distant correction left no mark](distant-correction-leaves-no-mark.md)
 - [A docked robot never repaired the station that it had supplied](docked-robot-does-not-repair-station.md)
 - [Intact packed copies that were never used again](dropped-packs.md)
@@ -211,6 +212,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A mount hid the packs of a stopped station](mount-hides-packs-of-stopped-station.md)
 - [A station panicked when a neighbour stopped](neighbor-restart-panics-station.md)
 - [Deep `properties` made answers and exports unreadable](nested-properties-stop-exports.md)
+- [A station with a new disk admits a robot that was revoked before](new-disk-admits-revoked-robot.md)
 - [A new disk had only the manifest of the enrolment](new-disk-old-manifest.md)
 - [A query panicked while a manifest added a kind](new-kind-fails-query.md)
 - [New uploads made a restored station's backup pass as the whole archive](new-uploads-end-comparison.md)
@@ -325,6 +327,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A watch kept its slot after its client had closed a TLS connection](tls-close-leaves-watch-running.md)
 - [A put stored other bytes than its client meant](transfer-coding-is-stored.md)
 - [The undoing of an old correction's retraction did not reach robots](undone-correction-misses-history.md)
+- [The undo of a revocation never reached a robot whose only peer was revoked](undone-revocation-cuts-off-robot.md)
 - [A lost sole copy raised no alert if its record's head was destroyed](unidentified-loss-raises-no-alert.md)
 - [A pack below the mount point](unmount-during-upload.md)
 - [An unquoted hexadecimal secret was logged in decimal](unquoted-secret-is-logged-in-decimal.md)
@@ -332,6 +335,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [One failed read of the archived manifest](unread-archived-manifest.md)
 - [A log pipe that nobody read stopped all links](unread-log-pipe-stops-saving.md)
 - [One unreadable put made every query of its area fail](unreadable-put-fails-all-queries.md)
+- [An unreadable scan hid a robot's own hazards](unreadable-scan-hides-own-hazards.md)
 - [A passing read error left a false loss in the status](unreadable-zeros-stay-listed-as-lost.md)
 - [A peer whose writes failed kept every put from all other links](unwritable-peer-blocks-uploads.md)
 - [A station that could not write a payload presented its archive as whole](unwritten-payload-is-not-missing.md)
