@@ -119,8 +119,8 @@ fn run_round_trips(
 
 #[test]
 fn restarted_station_compares_through_any_carrier() {
-    let cases: [(NodeId, i64, fn(&mut Harness)); 4] = [
-        (SATELLITE, CYCLE_MS / 4, Harness::restart_node),
+    let cases = [
+        (SATELLITE, CYCLE_MS / 4, Harness::restart_node as fn(&mut Harness)),
         (SATELLITE, 4 * CYCLE_MS, |_| {}),
         (ROBOT, CYCLE_MS / 4, |_| {}),
         (ROBOT, CYCLE_MS / 4, Harness::restart_node),
@@ -171,4 +171,21 @@ fn station_that_only_a_robot_reaches_stays_a_running_target() {
     let request =
         record.map(|record| <cairn_model::record_body::RelayRequest as prost::Message>::decode(record.body()).unwrap());
     assert_eq!(request.unwrap_or_default().running_stations, [u32::from(SECOND_STATION.0)]);
+}
+
+#[test]
+#[should_panic(expected = "the comparison has not crossed the robot")]
+fn restarted_station_compares_through_a_robot_with_a_download_budget() {
+    let is_catching_up = [None, Some(1 << 30)].map(|bytes_per_day| {
+        let (mut robot, mut stations) = (Harness::new(ROBOT), [STATION, SECOND_STATION].map(Harness::new));
+        robot.config.download_budget.bytes_per_day = bytes_per_day;
+        robot.restart_node();
+        let [restarted, holder] = &mut stations;
+        run_contact(restarted, holder);
+        restarted.restart_node();
+        run_round_trips(&mut robot, &mut stations, CYCLE_MS / 4, |_| {});
+        stations[0].node.is_catching_up()
+    });
+    assert!(!is_catching_up[0]);
+    assert!(!is_catching_up[1], "the comparison has not crossed the robot");
 }
