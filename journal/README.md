@@ -281,6 +281,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Retracted corrections displaced the mark of a valid one](retracted-corrections-displace-mark.md)
 - [A retracted period hid the captures of another robot with the same index](retraction-hides-displaced-robot.md)
 - [A retraction hid other summaries from `known`](retraction-hides-other-summaries.md)
+- [An origin that heard late of an outage kept custody for ten minutes](returned-copy-waits-for-demand.md)
 - [A revised plan cleared or hid alerts](revision-clears-alerts.md)
 - [A revised plan overbooked a station's only antenna](revision-overbooks-antenna.md)
 - [The guard on revoking a robot's only peer counted unusable contacts](revocation-guard-unusable-contacts.md)

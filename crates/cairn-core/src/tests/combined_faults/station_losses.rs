@@ -1,6 +1,7 @@
 //! A station announces every loss, and remembers it through restarts until it is repaired.
 
 use cairn_model::claim::Incarnations;
+use cairn_model::record_body::Demand;
 
 use super::*;
 use crate::persistence::EntryKey;
@@ -246,4 +247,28 @@ fn station_names_the_unlinked_holder_of_a_payload_that_it_awaits() {
     station.store_in_custody(0);
     let status = station.node.get_status();
     assert_eq!((status.is_catching_up, status.awaited_stations), (false, vec![]));
+}
+
+#[test]
+fn origin_asks_for_receipts_on_the_link_that_has_returned_a_copy_to_custody() {
+    let mut robot = Harness::new(ROBOT);
+    robot.store_in_custody(0);
+    robot.open_link(STATION);
+    for station in [STATION, SECOND_STATION] {
+        robot.pass_record(STATION, &sign_incarnations(station, 1, &[1], &[]));
+        robot.pass_record(STATION, &sign_receipt(station, 1, &[0]));
+    }
+    let read_open_streams = |robot: &mut Harness| {
+        (0..5).for_each(|_| robot.advance_clock(1000));
+        let records = robot.take_sent(STATION).into_iter().filter_map(|message| match message {
+            Message::Record(bytes) => Record::parse(bytes).ok().filter(|it| it.key.kind == RecordKind::DEMAND),
+            _ => None,
+        });
+        records.last().map(|record| <Demand as prost::Message>::decode(record.body()).unwrap().open_streams)
+    };
+    read_open_streams(&mut robot);
+    robot.reopen_link(STATION, CYCLE_MS);
+    assert_eq!((read_open_streams(&mut robot), robot.list_custody()), (Some(vec![]), vec![]));
+    robot.pass_record(STATION, &sign_incarnations(STATION, 2, &[2], &[1]));
+    assert_eq!((read_open_streams(&mut robot), robot.list_custody()), (Some(vec![create_alias(0).stream.0]), vec![0]));
 }
