@@ -29,6 +29,7 @@ use prost::Message as _;
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;
+use crate::durability::exposed_copies::ExposedCopies;
 use crate::durability::ledger::ReceiptLedger;
 use crate::gossip::to_version;
 use crate::inventory::Inventory;
@@ -112,6 +113,8 @@ struct HubView {
     replicated: AliasSet,
     /// What the hub holds beyond that.
     needed: AliasSet,
+    /// On a station: the part of `needed` that robots are sent first.
+    exposed: ExposedCopies,
     /// The part of `needed` that robots are sent.
     stock: OnceLock<AliasSet>,
     has_running_target: bool,
@@ -121,13 +124,21 @@ struct HubView {
 
 impl HubView {
     /// Returns `None` without a target.
-    fn build(context: &Context, targets: &Targets, ledger: &ReceiptLedger, held: &AliasSet) -> Option<Self> {
+    fn build(context: &Context, records: &RecordTable, ledger: &ReceiptLedger, held: &AliasSet) -> Option<Self> {
+        let targets = collect_targets(context, records);
         let collect_stored = |station: &NodeId| {
             if *station == context.id() { held.clone() } else { ledger.collect_receipted(|author| author == *station) }
         };
         let replicated = targets.stations.iter().map(collect_stored).reduce(|left, right| left.intersection(&right))?;
         let needed = held.difference(&replicated);
+        let exposed = match context.role {
+            Role::Station => {
+                ExposedCopies::select(context, records, ledger, &needed, |set| set.select_first(STOCK_COUNT / 4))
+            }
+            _ => ExposedCopies::default(),
+        };
         Some(Self {
+            exposed,
             review_period_ms: compute_review_period_ms(needed.len() + replicated.count_streams() as u64),
             replicated,
             needed,
@@ -167,7 +178,9 @@ impl HubView {
             ranked.sort_by(|left, right| right.0.total_cmp(&left.0));
             ranked.into_iter().take(STOCK_COUNT as usize).map(|(_, alias)| alias).collect()
         });
-        stock.difference(listed).select_first(free_count)
+        let mut selected = self.exposed.aliases().difference(listed).select_first(free_count);
+        selected.insert_all(&stock.difference(listed).difference(&selected).select_first(free_count - selected.len()));
+        selected
     }
 }
 
@@ -388,7 +401,10 @@ impl RobotRelay {
         if link.peer_role() == Role::Robot {
             let is_urgent = self.has_running_target && self.precedes_prefetch(link.peer());
             let class = if is_urgent { TransferClass::Replication } else { TransferClass::Spare };
-            return create_relay_candidate(context, item, class);
+            return match self.view.as_ref().and_then(|view| view.exposed.compute_priority(item, class)) {
+                Some(priority) => TransferCandidate::new(item, priority),
+                None => create_relay_candidate(context, item, class),
+            };
         }
         // A copy that a neighbour asks for relays the item too, and scores more than this.
         let max_score = context.tuning().min_predicted_score * get_reference_score(&context.config);
@@ -450,7 +466,7 @@ impl RobotRelay {
     ) -> Option<AliasSet> {
         let period_ms = self.view.as_ref().map_or(MIN_REVIEW_PERIOD_MS, |view| view.review_period_ms);
         if self.view_timer.poll(context.now, period_ms) {
-            self.view = HubView::build(context, &collect_targets(context, records), ledger, inventory.held());
+            self.view = HubView::build(context, records, ledger, inventory.held());
         }
         let view = self.view.as_ref()?;
         self.has_running_target = view.has_running_target;
@@ -529,6 +545,7 @@ mod tests {
         let view = HubView {
             replicated: create_set(0..10),
             needed: create_set(10..12),
+            exposed: ExposedCopies::default(),
             stock: OnceLock::new(),
             has_running_target: true,
             window: RelayWindow::default(),

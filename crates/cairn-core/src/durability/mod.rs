@@ -8,6 +8,7 @@
 
 pub mod archive;
 pub mod completeness;
+pub mod exposed_copies;
 pub mod incarnations;
 pub mod issuer;
 pub mod last_copies;

@@ -159,6 +159,33 @@ fn station_loads_the_copies_with_the_fewest_receipts_first_after_a_wipe() {
 }
 
 #[test]
+fn station_sends_a_robot_its_sole_copies_first_after_a_wipe() {
+    let mut station = Harness::new(STATION);
+    let third = Member { name: "station-2".into(), role: Role::Station, is_revoked: false };
+    Arc::make_mut(&mut station.config.fleet).nodes.push(third);
+    station.restart_node();
+    station.answers_loads = true;
+    (0..20).for_each(|sequence| station.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(SATELLITE)));
+    station.open_link(ROBOT);
+    let stations = vec![SECOND_STATION.0.into()];
+    let request = RelayRequest { running_stations: stations.clone(), stations, ..RelayRequest::default() };
+    let [.., informed] = sign_disk_replacement(SECOND_STATION);
+    for record in [
+        informed,
+        sign_incarnations(THIRD_STATION, 1, &[1], &[]),
+        sign_receipt(THIRD_STATION, 1, &Vec::from_iter((0..20).filter(|sequence| *sequence != 13))),
+        sign_record(RecordKind::RELAY_REQUEST, 0, THIRD_STATION, START as u64, &request),
+    ] {
+        station.pass_record(ROBOT, &record);
+    }
+    station.advance_clock(5000);
+    station.pass_message(ROBOT, Message::RelayNeed(RelayNeed { precedes_prefetch: true, ..RelayNeed::default() }));
+    station.pass_message(ROBOT, Message::Relaying(AliasSet::new().to_encoded()));
+    (0..3).for_each(|_| station.advance_clock(1000));
+    assert_eq!(station.list_offered().first(), Some(&(13, TransferClass::Replication)));
+}
+
+#[test]
 fn backlog_beyond_one_plan_is_offered_in_one_pass() {
     assert_eq!(AliasSet::from_iter(list_relayed(STATION, SECOND_STATION, 70_000)).len(), 70_000);
 }

@@ -54,23 +54,20 @@ fn silent_remaining_station_causes_no_violation_at_any_run_seed() {
 /// Every station that holds these observations is wiped, and the last route leads through a second robot.
 #[test]
 fn observation_reaches_a_third_station_before_the_first_two_are_wiped() {
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/open_failures/109483-wiped-before-relaying");
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/regressions/109483-wiped-before-relaying");
     let mut trials = (1..=6).map(|seed| Trial { seed, scenario: Scenario::load(&directory).unwrap() });
     let has_loss = trials.any(|trial| trial.find_violations(None).iter().any(|found| found.rule == ROUTED_LOSS_RULE));
     assert!(!has_loss, "observations that had a route to another station are lost");
 }
 
-/// The regression holds at its own run seed, and not at all others. The search stops at the first loss.
+/// All four stations are wiped in turn, so what survives depends on the order of the last loads.
 #[test]
-#[should_panic(expected = "a saved observation is lost at some run seed")]
 fn sole_copy_at_a_station_survives_at_any_run_seed() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/regressions/329626-sole-copy-at-a-station");
     let find_violations = |seed| Trial { seed, scenario: Scenario::load(&directory).unwrap() }.find_violations(None);
-    let mut violations = (1..=48).flat_map(find_violations);
-    assert!(
-        !violations.any(|found| found.rule.starts_with("no copy left")),
-        "a saved observation is lost at some run seed"
-    );
+    let violations = (1..=48).into_par_iter().flat_map_iter(find_violations);
+    let losses: Vec<_> = violations.filter(|found| found.rule.starts_with("no copy left")).collect();
+    assert_eq!(losses, []);
 }
 
 #[test]

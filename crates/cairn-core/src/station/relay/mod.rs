@@ -3,7 +3,6 @@
 //! `schedule` chooses carriers and the order of loading from the plan. Plans, clocks and carriers can fail, so each
 //! satellite also gets redundant copies of items that lack a receipt, and on `request` robots relay them too.
 
-mod exposed_copies;
 mod link;
 pub mod planner;
 pub mod request;

@@ -11,11 +11,11 @@ use cairn_model::record_body::Booking;
 use cairn_model::transfer::{Priority, TransferClass};
 use prost::Message as _;
 
-use super::exposed_copies::ExposedCopies;
 use super::link::RelayLink;
 use super::schedule::{Backlog, HORIZON_CYCLES, Holding, Pass, Schedule};
 use crate::contacts::iter_coming_contacts;
 use crate::context::Context;
+use crate::durability::exposed_copies::ExposedCopies;
 use crate::forwarding::MAX_SPARE_COUNT;
 use crate::link::connection::Link;
 use crate::link::table::LinkTable;
@@ -63,6 +63,16 @@ struct LoadPlan<'a> {
 }
 
 impl LoadPlan<'_> {
+    /// Returns the oldest exposed members of `aliases` that the satellite lacks. Bookings do not count for these, because a
+    /// booked carrier may have delivered them to the disk that was lost.
+    fn select_exposed_copies(&self, aliases: &AliasSet) -> ExposedCopies {
+        let Services { context, records, ledger, links, .. } = self.services;
+        ExposedCopies::select(context, records, ledger, aliases, |exposed| {
+            let unsent = exposed.difference(links[self.satellite].holdings());
+            self.groups.select_for_relay(RelayWindow::OLDEST_FIRST, &unsent, MAX_SPARE_COUNT)
+        })
+    }
+
     /// Selects from `aliases` by what this pass adds to the chance that they arrive in time.
     fn rank_backlog(&self, state: &mut RelayLink, schedule: &mut Schedule, aliases: &AliasSet, unsaved: &AliasSet) {
         let Services { context, links, .. } = self.services;
@@ -293,7 +303,7 @@ impl Relay {
             state.is_limited =
                 state.has_slow_link || state.window.has_excess_backlog || pass_count >= MAX_RANKED_PASS_COUNT;
             let plan = LoadPlan { services, groups, satellite: peer, receipts: &running };
-            let exposed = ExposedCopies::select(services, groups, peer, &aliases);
+            let exposed = plan.select_exposed_copies(&aliases);
             if state.is_limited {
                 plan.sample_backlog(&mut state, aliases);
             } else {

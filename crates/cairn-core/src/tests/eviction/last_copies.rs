@@ -5,10 +5,12 @@ use std::sync::Arc;
 use cairn_model::alias::{AliasSet, StreamId};
 use cairn_model::fleet::{Member, Role};
 use cairn_model::item::Item;
+use cairn_model::message::RecordList;
 use cairn_model::record_body::StoredLease;
 use cairn_model::transfer::TransferClass::{Archive, Delivery};
 
 use super::*;
+use crate::gossip::to_version;
 use crate::persistence::EntryKey;
 use crate::tests::relay::sign_disk_replacement;
 
@@ -293,6 +295,30 @@ fn node_that_has_no_earlier_record_of_two_wiped_stations_takes_a_copy_into_custo
         }
         robot.advance_clock(1000);
         assert_eq!(robot.list_custody().len(), usize::from(is_wiped), "{is_wiped} {has_first_record}");
+    }
+}
+
+#[test]
+fn offer_that_needs_an_eviction_waits_for_announced_news_of_a_loss() {
+    for (is_news_sent, expected) in [(true, OfferStatus::NoSpace), (false, OfferStatus::Granted)] {
+        let mut robot = create_node(SECOND_ROBOT, SATELLITE);
+        cache_items(&mut robot, SATELLITE, 0..20);
+        save_items(&mut robot, SATELLITE, &Vec::from_iter(0..20));
+        robot.reopen_link(SATELLITE, 1000);
+        let wipe = sign_incarnations(STATION, 2, &[2], &[1]);
+        robot
+            .pass_message(SATELLITE, Message::Announce(RecordList { entries: vec![to_version(&wipe)], is_last: true }));
+        let entry = OfferEntry::new(create_alias(20), SIZE_BYTES, &(0..SIZE_BYTES), Delivery);
+        robot.pass_message(SATELLITE, Message::Offer(Offer { entries: vec![entry], ..Offer::default() }));
+        if is_news_sent {
+            robot.pass_record(SATELLITE, &wipe);
+        }
+        (0..6).for_each(|_| robot.advance_clock(1000));
+        let status = robot.sent.iter().find_map(|message| match message {
+            Message::Reply(reply) => reply.statuses().next(),
+            _ => None,
+        });
+        assert_eq!(status, Some(expected), "is_news_sent {is_news_sent}");
     }
 }
 

@@ -18,10 +18,10 @@ fn create_full_robot(peer: NodeId) -> Harness {
     robot
 }
 
-fn request_relays(robot: &mut Harness, peer: NodeId) {
+fn request_relays(node: &mut Harness, peer: NodeId) {
     let stations = vec![SECOND_STATION.0.into()];
     let request = RelayRequest { running_stations: stations.clone(), stations, ..RelayRequest::default() };
-    robot.pass_record(peer, &sign_record(RecordKind::RELAY_REQUEST, 0, STATION, START as u64, &request));
+    node.pass_record(peer, &sign_record(RecordKind::RELAY_REQUEST, 0, STATION, START as u64, &request));
 }
 
 fn request_put(robot: &mut Harness) -> Vec<u32> {

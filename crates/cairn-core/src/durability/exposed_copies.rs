@@ -1,4 +1,4 @@
-//! The copies that a known loss may have left at this station and at most one other. Satellites are loaded with them first.
+//! The copies that a known loss may have left at this station and at most one other. Carriers are loaded with them first.
 
 use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
@@ -6,13 +6,13 @@ use cairn_model::claim::Incarnations;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::Item;
 use cairn_model::record::RecordKind;
+use cairn_model::transfer::{Deadline, Priority, TransferClass};
 
-use crate::durability::last_copies::collect_listed;
-use crate::forwarding::MAX_SPARE_COUNT;
+use super::last_copies::collect_listed;
+use super::ledger::ReceiptLedger;
+use crate::context::Context;
 use crate::planner::score::to_score;
-use crate::relay_order::RelayWindow;
-use crate::services::Services;
-use crate::station::backlog::ReplicationBacklog;
+use crate::records::table::RecordTable;
 
 /// The gain of loading a copy that one other station has receipted, relative to one that none has. Losses are
 /// correlated, and a station that is down cannot void its receipts.
@@ -28,25 +28,29 @@ pub struct ExposedCopies {
 }
 
 /// Returns when this station received the latest record of a loss that is not yet repaired.
-fn find_loss_time(Services { context, records, ledger, .. }: &Services) -> Option<Timestamp> {
+fn find_loss_time(context: &Context, records: &RecordTable, ledger: &ReceiptLedger) -> Option<Timestamp> {
     let has_loss = |record: &Incarnations| {
         record.is_recovering_from_loss() || record.history.as_ref().is_some_and(|it| !it.lost.streams.is_empty())
     };
-    let stations = context.fleet().iter_role(Role::Station);
-    let losing_stations = stations.filter(|station| ledger.get_incarnations(*station).is_some_and(has_loss));
-    losing_stations
-        .filter_map(|station| Some(records.get_singleton(RecordKind::INCARNATIONS, station)?.received_at))
-        .max()
+    let find_time = |station: NodeId| {
+        ledger.get_incarnations(station).filter(|record| has_loss(record))?;
+        Some(records.get_singleton(RecordKind::INCARNATIONS, station)?.received_at)
+    };
+    context.fleet().iter_role(Role::Station).filter_map(find_time).max()
 }
 
 impl ExposedCopies {
-    /// Selects the oldest of `aliases` that `satellite` lacks. Bookings do not count, because a booked carrier may have
-    /// delivered its load to the disk that was lost.
-    pub fn select(services: &Services, groups: &ReplicationBacklog, satellite: NodeId, aliases: &AliasSet) -> Self {
-        let Services { context, records, ledger, links, .. } = services;
+    /// Selects from `aliases`. `limit_set` bounds those without and those with another station's receipt, separately.
+    pub fn select(
+        context: &Context,
+        records: &RecordTable,
+        ledger: &ReceiptLedger,
+        aliases: &AliasSet,
+        limit_set: impl Fn(AliasSet) -> AliasSet,
+    ) -> Self {
         let fleet = context.fleet();
         let has_revoked_station = fleet.nodes.iter().any(|member| member.role == Role::Station && member.is_revoked);
-        let loss_time = find_loss_time(services);
+        let loss_time = find_loss_time(context, records, ledger);
         let mut sole = AliasSet::new();
         if loss_time.is_some() {
             sole = aliases.clone();
@@ -56,7 +60,6 @@ impl ExposedCopies {
                 sole.insert_stream(stream, listed & sequences);
             }
         }
-        sole.remove_all(links[satellite].holdings());
         if sole.is_empty() {
             return Self::default();
         }
@@ -67,8 +70,7 @@ impl ExposedCopies {
             receipted.insert_all(&sole.intersection(&stored));
             sole.remove_all(&stored);
         }
-        let [mut aliases, receipted] =
-            [sole, receipted].map(|set| groups.select_for_relay(RelayWindow::OLDEST_FIRST, &set, MAX_SPARE_COUNT));
+        let [mut aliases, receipted] = [sole, receipted].map(limit_set);
         aliases.insert_all(&receipted);
         // A revocation has no time.
         let captured_before = loss_time.filter(|_| !has_revoked_station).unwrap_or(Timestamp::MAX);
@@ -79,10 +81,11 @@ impl ExposedCopies {
         &self.aliases
     }
 
-    /// Returns the score of `item`, or `None` if it is not exposed. Every saved observation counts equally.
-    pub fn compute_score(&self, item: &Item) -> Option<f32> {
+    /// Returns `None` unless `item` is exposed. Every saved observation counts equally, so small ones go first.
+    pub fn compute_priority(&self, item: &Item, class: TransferClass) -> Option<Priority> {
         let is_exposed = self.aliases.contains(item.alias) && item.captured_at <= self.captured_before;
         let gain = if self.receipted.contains(item.alias) { RECEIPTED_GAIN } else { 1.0 };
-        is_exposed.then(|| to_score(gain, item.size_bytes))
+        let (deadline, score) = (Deadline::At(Timestamp::MIN), to_score(gain, item.size_bytes));
+        is_exposed.then_some(Priority { class, deadline, score })
     }
 }

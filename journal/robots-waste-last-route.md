@@ -1,0 +1,47 @@
+# Robots wasted the route of an observation that was then lost
+
+Found by the fault search (seeds 109483, 5000369 and 826274), and traced by a model. All figures are simulated.
+
+**How it showed.** An observation missed a deadline of rule B, the stations that held it were wiped, and its other copies were evicted or destroyed. The checker named a route that had had room.
+
+**Cause and fix.** No node knew of those wipes, but each of these decisions was wrong by what it did know: that some station needed the copy.
+
+| Seed | Decision | Change |
+| --- | --- | --- |
+| 109483 | Two robots split a half-duplex link evenly. One had 29 MB to relay, and the other next to nothing. | The only direction with relays gets 85%. |
+| 109483 | A capture of 1.1 MB evicted 2.9 MB of needed copies, as a batch. | A put evicts needed copies after the rest of the unpinned cache. Below 1,024 cached payloads, no batch takes any. |
+| 5000369 | A capture of 16 KB evicted megabytes of needed copies for headroom. | There, headroom takes none either. |
+| 329626 | A robot took relays only after prefetch, because its last uplinks had been busy. Its next was idle for 45 s. | Relays for a running station always precede prefetch. |
+| 329626 | A full robot refused an old relay, and kept young ones and ones that every station had. | Robots displace by rank, as satellites do. Receipts end a relay's protection. |
+
+[One more decision](eviction-precedes-announced-loss.md) in 5000369 was a race.
+
+**Attempts.** Keeping every needed copy against downloads lost fewer observations in 109483 and 329626 (780 against 870 at 12 run seeds). But a robot would then get no hazards while one station is down.
+Evicting unneeded copies first for downloads too made no difference.
+Sparing half of a full satellite's needed copies from uploads left 28 of 52 runs of `late-relays` late in place of 37, and three quarters left 23. It was not kept:
+after a long outage it broke promise 4, and the saved share fell from 0.82 to 0.79, below the floor of `tests/backlog.rs`.
+
+**Tests.** `tests/eviction/relays.rs` in cairn-core. `observation_reaches_a_third_station_before_the_first_two_are_wiped` runs 109483 at six run seeds, and both scenarios are regressions.
+
+**What is still lost.** These scenarios wipe every station, and still lose saved observations: about 60 in 109483, 30 in 5000369 and 2 in 826274, at their own seeds. The checker finds none that a node deleted after it could have heard of all its holders' losses.
+
+- In 109483 no policy could save them all. At 4,125 s every station and satellite is empty (`faults.csv`), and over 26 MB have been saved. Each robot is wiped by 6,149 s.
+  Data outlasts that only by four contacts: robot-2 to satellite-1 for 29 s, robot-1 to satellite-1 for 90 s, robot-3 to satellite-1 for 109 s, and robot-3 to the wiped robot-0 for 106 s.
+  At 500 kbit/s these carry 20.9 MB. The bound excuses only the difference; the actual loss is larger, because robots send new captures until the news arrives.
+- In 5000369 and 826274 there is no such bound, since the surviving stores would have held everything. Each last copy is destroyed by a fault, or evicted while its node has had no news of some holder's loss.
+  That node's state is the same as in a run without that loss, in which a full store must evict some copy that stations hold. A policy can only choose which.
+  Without its allowance for overload, the checker also reports some of the losses in 109483 and 5000369 under rule A, which ignores capacity.
+
+**Rule B stays open.** At run seeds 1 to 4, the 13 scenarios of `late-relays` are late in 37 of 52 runs, and 329626 in about one run of 15.
+`no-backbone` with generator seed 90417 has none late, both before these changes and after.
+The causes that remain are in those scenarios' traces:
+
+| Scenario | Cause |
+| --- | --- |
+| 18108, 18728, 27324, 202467 | A grant for an upload evicts a needed copy from a full satellite before the checker counts that space. |
+| 26073 | A station loads a freshly wiped satellite with 5 MB that every station has. Neither has those receipts, although they could have arrived. |
+| 821706 | A robot's pass is the only route for copies over four cycles old, and it sends younger ones. |
+| 105934 | Last copies leave smallest first, so large ones are late. |
+| 20590, 705774 and the others | Not traced to a decision. In 705774, a fault that destroys a full holder's copy seems to extend no deadline, which would be an error of the checker. |
+
+**Cost.** Where stations need relaying, relays take more of robots' links and stores from prefetch. Recall on `no-backbone`, seed 90417, stays at 0.9581.
