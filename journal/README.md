@@ -195,6 +195,10 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [`known` valued withdrawn scans, and missed those in a narrow polygon (open at the edge of a wide one)](known-contradicts-scans.md)
 - [Large numbers in `properties` came back rounded](large-property-is-rounded.md)
 - [The last copy was evicted or not sent](last-copies.md)
+- [A wiped station was taken for a new one](wipe-looks-like-new-station.md)
+- [A capture or an upload evicted a possible last copy](capture-evicts-last-copy.md)
+- [A robot evicted a last copy while the news of its loss was on the link](eviction-precedes-announced-loss.md)
+- [Robots wasted the route of an observation that was then lost](robots-waste-last-route.md)
 - [An upload that the second satellite lost never crossed a lasting crosslink again](lasting-crosslink-never-resends.md)
 - [A lasting link never reloaded what a satellite had evicted](lasting-link-never-reloads-satellite.md)
 - [A lasting link never announced a receipt again that its peer had dropped](lasting-link-withholds-expired-receipts.md)

@@ -35,7 +35,7 @@ stations hold, and the wipes can hit exactly that one, so a policy can only choo
 In 826274 the origin evicted its copy a minute after the release. That choice is cheap to improve: a robot evicts its own recent observations without a third receipt after the rest of its ordinary cache.
 
 **Tests.** In cairn-core: `tests/eviction/last_copies.rs` and `station_loads_its_sole_copies_first_while_another_recovers`. In the simulator: the three scenarios, 141123 at nine run seeds.
-`observation_reaches_a_third_station_before_the_first_two_are_wiped` is expected to fail, on 109483.
+The lateness in 109483 and 5000369 had [causes of its own](robots-waste-last-route.md).
 
 **Result and cost.** The avoidable losses of the three scenarios are gone, and 826274 keeps promise 2. The total of losses has not fallen.
 On the scenarios that 0.3.0 draws from seeds 9400000 to 9402999, together with the other fixes up to [those of leases](confirmation-is-not-progress.md):
@@ -51,7 +51,7 @@ With the later fixes, at b0b207a, the same rows are 188 (22), 9,380 (28), 18,031
 Its total of lost observations has not fallen (477 before, 491 after, standard error 21), and 71 more are never saved.
 
 New captures wait behind copies at risk, so more of them die with their origins' disks. Seed 9400400 then broke promise 4, with 32 s, until [its cause](simultaneous-links-withhold-last-copy.md) was fixed.
-Scenario 329626 keeps promise 2 at its own run seed, but not at most others; `sole_copy_at_a_station_survives_at_any_run_seed` is expected to fail.
+Scenario 329626 then kept promise 2 only by chance, because [stations did not recognize a wipe](wipe-looks-like-new-station.md).
 
 After two losses, a full robot holds up to half of its store in custody, uploads it ahead of new captures, and takes no download, until the receipts of its cache arrive.
 A new robot cannot date earlier losses, and treats them as recent for 16 cycles.
