@@ -22,8 +22,9 @@ use crate::record::{Location, Records};
 
 /// For the identity files and the commit's last page.
 const COMMIT_MARGIN_BYTES: u64 = 4 * PAGE_BYTES as u64;
-/// For the tables that a migration creates empty.
-const NEW_TABLE_BYTES: u64 = 128 << 10;
+/// For the tables that migrations create empty. Those since release 0.1.0 take 148 KiB in both the log and the index, to
+/// which [`COMMIT_MARGIN_BYTES`] adds. Twice the size of that release's empty index has 80 KiB to spare.
+const NEW_TABLE_BYTES: u64 = ((2 * 148 - 80) << 10) + COMMIT_MARGIN_BYTES;
 
 pub fn measure_available_bytes(directory: &Path) -> u64 {
     measure_file_system(directory).map_or(u64::MAX, |space| space.available_bytes)
