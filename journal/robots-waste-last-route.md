@@ -45,3 +45,11 @@ The causes that remain are in those scenarios' traces:
 | 20590, 705774 and the others | Not traced to a decision. In 705774, a fault that destroys a full holder's copy seems to extend no deadline, which would be an error of the checker. |
 
 **Cost.** Where stations need relaying, relays take more of robots' links and stores from prefetch. Recall on `no-backbone`, seed 90417, stays at 0.9581.
+
+The total of losses has not fallen. These rows include the other fixes that landed meanwhile:
+
+| Runs | Lost, before and after | Refused captures | Recall |
+| --- | --- | --- | --- |
+| 991 scenarios of seeds 9400000 to 9402999, with all but one of that range's losses | 187, **206** (paired standard error 15) | 2,677, 2,688 | 0.4010, 0.4007 |
+| The 26 of them with losses, first 20 cycles, six run seeds; with the sparing on satellites | 1,125, 1,132 | 770, 843 | 0.2778, 0.2817 |
+| 141123, run seeds 1 to 40 | 491, 419 | | |
