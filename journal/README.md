@@ -335,6 +335,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [The undo of a revocation never reached a robot whose only peer was revoked](undone-revocation-cuts-off-robot.md)
 - [A lost sole copy raised no alert if its record's head was destroyed](unidentified-loss-raises-no-alert.md)
 - [A pack below the mount point](unmount-during-upload.md)
+- [A robot that was never published enrolled itself, and locked out one in service](unpublished-robot-enrols-itself.md)
 - [An unquoted hexadecimal secret was logged in decimal](unquoted-secret-is-logged-in-decimal.md)
 - [A station that had not read its archive passed as whole](unread-archive-passes-as-whole.md)
 - [One failed read of the archived manifest](unread-archived-manifest.md)

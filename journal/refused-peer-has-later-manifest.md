@@ -22,6 +22,6 @@ A later station of 0.3.0 does not dial an earlier one, so only its satellites an
 **Tests.** In `cairn/tests/operator/restarts.rs`: `station_with_a_new_disk_and_the_bundle_of_its_enrolment_learns_of_later_peers`, `station_with_a_new_disk_and_the_bundle_of_its_enrolment_recovers_from_a_later_station`,
 `robot_hears_from_its_only_peer_that_the_replacement_of_that_peers_key_is_undone` and `unlisted_peer_whose_pages_are_older_than_those_in_force_gets_no_link`.
 
-**Cost.** Up to 9 KB and a round trip for each refused peer every 20 s. A refused node of 0.3.0 counts the request as a contact. An enrolment that was never published reaches the fleet from the new node's own bundle.
+**Cost.** Up to 9 KB and a round trip for each refused peer every 20 s. A refused node of 0.3.0 counts the request as a contact. An enrolment that was never published [can reach the fleet](unpublished-robot-enrols-itself.md) from the new node's own bundle.
 A tester of the fix, a model, measured two more costs on real processes. A station that has missed both the enrolment and the revocation of a robot admits it until the revocation arrives, where 0.3.0 refuses it: that robot's pages
 are those of any robot in service. And beacons with all 65,536 node indexes raise a node's memory once, by 46 MB.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use cairn_model::fleet::NodeId;
+use cairn_model::fleet::{NodeId, Role};
 use cairn_model::message::{Message, RecordList, RecordVersion};
 use cairn_model::record::{Audience, Record, RecordKey};
 use parking_lot::Mutex;
@@ -43,7 +43,14 @@ impl ManifestRequests {
     }
 
     /// Closes `connection` with `reason`, after a request if one is due. The peer's next dial is judged anew.
-    pub fn refuse_link(&self, connection: Connection, reason: String, handle: &NodeHandle, workers: &runtime::Handle) {
+    pub fn refuse_link(
+        &self,
+        connection: Connection,
+        reason: String,
+        is_isolated: bool,
+        handle: &NodeHandle,
+        workers: &runtime::Handle,
+    ) {
         let certificate = get_peer_certificate(&connection).ok();
         let peer = certificate.as_ref().and_then(|certificate| extract_node(certificate).ok());
         let Some((peer, certificate)) = peer.filter(|peer| self.is_due(*peer)).zip(certificate) else {
@@ -54,7 +61,8 @@ impl ManifestRequests {
         workers.spawn(async move {
             let request = async {
                 let keys = list_member_page_keys(handle.get_snapshot().fleet.nodes.len(), peer);
-                apply_pages(fetch_pages(&connection, &keys, &handle.keyring).await?, &certificate, &handle).await
+                let pages = fetch_pages(&connection, &keys, &handle.keyring).await?;
+                apply_pages(pages, &certificate, is_isolated, &handle).await
             };
             if let Ok(Err(error)) = timeout(REQUEST_TIMEOUT, request).await {
                 tracing::debug!(peer = peer.0, %error, "a refused peer has sent no manifest that allows it a link");
@@ -97,10 +105,24 @@ async fn fetch_pages(connection: &Connection, keys: &[RecordKey], keyring: &Keyr
 
 /// Applies the `pages` that are newer than this node's, if the result allows `certificate` a link. An older one may never
 /// have been in force.
-async fn apply_pages(mut pages: Vec<Record>, certificate: &CertificateDer<'_>, handle: &NodeHandle) -> Result<()> {
+///
+/// An unlisted robot may have been revoked, or enrolled in a directory that was lost before it was published. So its pages are
+/// applied only if this node `is_isolated`, and has no other source of the manifest.
+async fn apply_pages(
+    mut pages: Vec<Record>,
+    certificate: &CertificateDer<'_>,
+    is_isolated: bool,
+    handle: &NodeHandle,
+) -> Result<()> {
     let held = handle.get_snapshot().operator_pages.clone();
     pages.retain(|page| held.get_manifest_pages().get(page.key).is_none_or(|own| page.is_newer_than(own)));
     let members = HeldPages::from_iter(held.iter_mergeable().chain(&pages).cloned()).merge_manifest()?.members;
-    authenticate_member(certificate, |node| members.get(node.index()))?;
+    let index = authenticate_member(certificate, |node| members.get(node.index()))?.index();
+    let is_unlisted_robot =
+        index >= handle.get_snapshot().fleet.nodes.len() && members[index].to_member().role == Role::Robot;
+    ensure!(
+        is_isolated || !is_unlisted_robot,
+        "node index {index} is an unlisted robot, and this node has other peers"
+    );
     Ok(handle.publish_operator_records(pages).await?)
 }

@@ -162,3 +162,22 @@ fn robot_hears_from_its_only_peer_that_the_revocation_of_that_peer_is_undone() {
     let id = workspace.put_observation("rover", Timestamp::now());
     workspace.wait_until("north", &format!("get {id}"), |observation| observation["state"].is_string());
 }
+
+#[test]
+fn unpublished_robot_does_not_enrol_itself_at_a_station_that_has_other_peers() {
+    let workspace = Workspace::new();
+    let _nodes = start_fleet(&workspace);
+    for (station, peer) in [("north", "south"), ("south", "north")] {
+        workspace.wait_until(station, "status", |status| status["open_links"].to_string().contains(peer));
+    }
+    enrol_node(&workspace, "spare", "robot");
+    let _spare = workspace.install_bundle("spare");
+    let is_refused = |status: &serde_json::Value| status["warnings"].to_string().contains("3 is not in the manifest");
+    workspace.wait_until("spare", "status", |status| is_refused(status) || status["open_links"][0].is_string());
+    for station in ["north", "south"] {
+        assert_eq!(count_nodes(&workspace.request_json(station, "status --fleet")), Some(3), "{station} lists spare");
+    }
+    workspace.run_command("fleet publish --config north");
+    let id = workspace.put_observation("spare", Timestamp::now());
+    workspace.wait_until_saved("spare", &id);
+}
