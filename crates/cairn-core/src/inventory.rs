@@ -241,6 +241,11 @@ impl Inventory {
         (self.get_used_bytes() - self.deleting_bytes + needed_bytes).saturating_sub(self.capacity_bytes)
     }
 
+    /// Returns whether the capacity is exceeded by no more than what headers take, and no put waits for space.
+    pub fn has_header_shortfall(&self) -> bool {
+        (1..=self.header_bytes).contains(&self.get_shortfall_bytes(0)) && self.sum_put_reservations() == 0
+    }
+
     /// Returns the further space that receiving any range of an item that is not held whole would take.
     pub fn get_needed_bytes(&self, alias: Alias, size_bytes: u32) -> u64 {
         let is_counted = self.partials.contains_key(&alias) || self.reservations.contains_key(&alias);

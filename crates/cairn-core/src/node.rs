@@ -333,7 +333,7 @@ impl Node {
         services.inventory.repair_index(services.context.fleet());
         Self::follow_clock_and_position(services, &mut *self.role);
         self.role.handle_tick(services);
-        headers::handle_tick(services);
+        headers::handle_tick(services, &mut *self.role);
         if !services.links.is_empty() {
             self.publish_health();
         }

@@ -70,7 +70,11 @@ pub fn finish_write(services: &mut Services, role: &mut dyn RoleHandler, id: u32
     }
 }
 
-pub fn handle_tick(services: &mut Services) {
+pub fn handle_tick(services: &mut Services, role: &mut dyn RoleHandler) {
+    // A pin that has prevented the eviction of `finish_write` may have expired.
+    if services.context.role == Role::Robot && services.inventory.has_header_shortfall() {
+        role.handle_inventory_change(services, InventoryChange::CapacityChanged);
+    }
     let Services { context, inventory, records, headers, .. } = services;
     headers.handle_tick(inventory.held(), context.now);
     for peer in headers.poll_history_peers(context.now) {

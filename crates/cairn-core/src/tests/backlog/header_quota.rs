@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use cairn_model::alias::AliasSet;
 use cairn_model::header_block::{BlockKey, HeaderBlock, HeaderEntry};
 use cairn_model::header_storage::WrittenHeaders;
 use cairn_model::storage::{RestoredState, StorageClass, get_allocated_bytes, get_capacity_bytes};
@@ -11,8 +12,9 @@ use crate::config::NodeConfig;
 use crate::driver::{Action, Event};
 use crate::tests::harness::*;
 
-#[test]
-fn headers_displace_the_cache_of_a_full_robot() {
+/// Returns a robot whose cache is full and which has just stored many headers, and the aliases of that cache.
+/// With `is_listed`, a query has listed the whole cache before the headers arrive.
+fn fill_robot(is_listed: bool) -> (Harness, AliasSet) {
     let mut robot = Harness::new(SECOND_ROBOT);
     robot.config = NodeConfig { storage_bytes: 20_000_000, ..robot.config };
     robot.node = Node::new(robot.config.clone(), RestoredState::default(), START);
@@ -33,11 +35,41 @@ fn headers_displace_the_cache_of_a_full_robot() {
         (BlockKey::from_alias(sample.alias()), Arc::new(HeaderBlock { encoded_bytes: 64_000, ..block }))
     };
     let result = Some(WrittenHeaders { blocks: (0..12).map(create_block).collect(), ..WrittenHeaders::default() });
+    let cache: AliasSet = (0..full_count).map(|sequence| create_item(sequence).alias).collect();
+    if is_listed {
+        robot.pass_event(Event::Pinned { aliases: cache.clone() });
+    }
     robot.pass_event(Event::HeadersWritten { id: id.expect("a write of headers"), result });
+    (robot, cache)
+}
+
+#[test]
+fn headers_displace_the_cache_of_a_full_robot() {
+    let (mut robot, _) = fill_robot(false);
     (0..60).for_each(|_| robot.advance_clock(1000));
     let evicted_count = robot.node.get_status().counters.evicted_count;
     // The next payload shows that the headers exceed the quota.
-    robot.store_range(0, 0..SIZE_BYTES, class, Some(STATION));
+    robot.store_range(0, 0..SIZE_BYTES, StorageClass::Cache, Some(STATION));
     assert!(robot.node.get_status().counters.evicted_count > 0, "the headers fit in the quota");
     assert!(evicted_count > 0, "headers displaced no payload");
+}
+
+#[test]
+fn headers_displace_listed_payloads_only_after_two_minutes() {
+    let (mut robot, _) = fill_robot(true);
+    (0..120).for_each(|_| robot.advance_clock(1000));
+    assert_eq!(robot.node.get_status().counters.evicted_count, 0, "headers displaced listed payloads");
+    (0..20).for_each(|_| robot.advance_clock(1000));
+    assert!(robot.node.get_status().counters.evicted_count > 0, "headers displaced no payload");
+}
+
+#[test]
+#[should_panic(expected = "the robot stays over its quota")]
+fn headers_fit_in_the_quota_of_a_robot_whose_whole_cache_stays_listed() {
+    let (mut robot, cache) = fill_robot(true);
+    for _ in 0..600 {
+        robot.pass_event(Event::Pinned { aliases: cache.clone() });
+        robot.advance_clock(1000);
+    }
+    assert!(robot.node.get_status().counters.evicted_count > 0, "the robot stays over its quota");
 }
