@@ -177,6 +177,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A claim of history skipped the old members of a grown block](grown-block-escapes-history.md)
 - [The handshake jammed a pass that was far slower than published](handshake-jams-slow-pass.md)
 - [New headers took a robot with a full cache over its quota](headers-exceed-quota.md)
+- [New headers displaced payloads that a query had just listed](headers-displace-listed-payloads.md)
 - [Later intents kept the next valley's old hazards away](history-limit-starves-intent.md)
 - [Import and export succeeded without the data](import-and-export-succeed-without-data.md)
 - [Import succeeded without an unmounted disk, and without known losses](import-ignores-absent-disk-and-known-losses.md)
