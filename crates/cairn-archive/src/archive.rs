@@ -72,7 +72,7 @@ impl Archive {
             release_lock: Mutex::default(),
             upload_failure_counts: Mutex::default(),
             checked_contents: CheckedContents::default(),
-            hidden_packs: Mutex::new(HiddenPacks::new(&settings.binding_directories)),
+            hidden_packs: Mutex::new(HiddenPacks::new(&settings.binding_directories, &settings.owner)),
             announced_outage: Mutex::default(),
             adoption_failure_count: 0.into(),
             accepts_skipped_packs: false.into(),

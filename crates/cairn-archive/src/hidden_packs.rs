@@ -15,10 +15,11 @@ use bytes::Bytes;
 use cairn_store::{Store, StoredPack};
 
 use crate::bucket::{Bucket, BucketError};
+use crate::claim::Owner;
 use crate::directory::{get_descriptor_path, shares_mount};
 use crate::objects::{create_and_verify, format_pack_name, list_packs};
 
-/// Has one directory per claim, with one link per pack, named by its hash.
+/// Has one directory per owner and claim, with one link per pack, named by its hash.
 const LINK_DIRECTORY: &str = "pack-links";
 
 /// An archive's directory that is not a mount of its own, and so may be an empty mount point.
@@ -62,8 +63,8 @@ fn copy_pack(hash: Hash, read_bytes: impl FnOnce() -> Result<Bytes>, target: &Bu
 }
 
 /// A claim's id comes from the object store, so it is not used as a file name.
-fn get_claim_directory(link_directory: &Path, claim_id: &str) -> PathBuf {
-    link_directory.join(&blake3::hash(claim_id.as_bytes()).to_hex()[..16])
+fn format_short_hash(text: &str) -> String {
+    blake3::hash(text.as_bytes()).to_hex()[..16].into()
 }
 
 fn list_paths(directory: &Path) -> io::Result<Vec<PathBuf>> {
@@ -77,6 +78,8 @@ pub struct HiddenPacks {
     used_directories: Vec<PathBuf>,
     /// In the last of `used_directories`, which is the bundle. Links in the data directory would count against its quota.
     link_directory: Option<PathBuf>,
+    /// Starts the names of this station's directories in `link_directory`. The machine may have served another fleet.
+    owner_prefix: String,
     current: Option<OpenDirectory>,
     /// Earlier directories of the location, with packs that have yet to be copied.
     hidden: Vec<OpenDirectory>,
@@ -86,10 +89,11 @@ pub struct HiddenPacks {
 }
 
 impl HiddenPacks {
-    pub fn new(used_directories: &[PathBuf]) -> Self {
+    pub fn new(used_directories: &[PathBuf], owner: &Owner) -> Self {
         Self {
             used_directories: used_directories.into(),
             link_directory: used_directories.last().map(|directory| directory.join(LINK_DIRECTORY)),
+            owner_prefix: format_short_hash(&format!("{}/{}", owner.fleet, owner.node)),
             current: None,
             hidden: Vec::new(),
             reviewed_claim_id: None,
@@ -117,24 +121,43 @@ impl HiddenPacks {
         Ok(())
     }
 
-    /// Deletes the links to deleted packs, and replaces those of other claims by copies in `target`.
+    fn get_claim_directory(&self, link_directory: &Path, claim_id: &str) -> PathBuf {
+        link_directory.join(format!("{}-{}", self.owner_prefix, format_short_hash(claim_id)))
+    }
+
+    /// Returns whether the location's pack `hash` is the file of `link`, and not absent or a copy.
+    fn is_current_pack(&self, hash: &Hash, link: &fs::Metadata) -> Result<bool, BucketError> {
+        let Some(OpenDirectory { bucket, .. }) = &self.current else { return Ok(false) };
+        let Some(descriptor) = bucket.get_descriptor() else { return Ok(false) };
+        let (name, file_id) = (format_pack_name(hash), (link.dev(), link.ino()));
+        bucket.run_blocking(move || match get_descriptor_path(&descriptor).join(name).metadata() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            result => result.map(|pack| (pack.dev(), pack.ino()) == file_id),
+        })
+    }
+
+    /// Keeps only the links to the location's packs. It first copies into `target` those of this station's other claims,
+    /// unless they have been deleted.
     fn review_links(&self, target: &Bucket, claim_id: &str, store: &Store) -> Result<()> {
         let Some(link_directory) = &self.link_directory else { return Ok(()) };
         let review_link = |path: &Path, is_hidden: bool| {
             let Some(hash) = path.file_name().and_then(|name| Hash::from_hex(name.as_encoded_bytes()).ok()) else {
                 return Ok(());
             };
-            if path.metadata()?.nlink() > 1 {
-                if !is_hidden {
-                    return Ok(());
-                }
+            let link = path.metadata()?;
+            if is_hidden && link.nlink() > 1 {
                 copy_pack(hash, || Ok(fs::read(path)?.into()), target, store)?;
+            } else if self.is_current_pack(&hash, &link)? {
+                return Ok(());
             }
             anyhow::Ok(fs::remove_file(path)?)
         };
         let mut result = Ok(());
         for directory in list_paths(link_directory)? {
-            let is_hidden = directory != get_claim_directory(link_directory, claim_id);
+            let is_own = directory
+                .file_name()
+                .is_some_and(|name| name.as_encoded_bytes().starts_with(self.owner_prefix.as_bytes()));
+            let is_hidden = is_own && directory != self.get_claim_directory(link_directory, claim_id);
             for path in list_paths(&directory)? {
                 result = result.and(review_link(&path, is_hidden).with_context(|| path.display().to_string()));
             }
@@ -148,7 +171,7 @@ impl HiddenPacks {
     pub fn link_pack(&self, hash: &Hash) {
         let (Some(current), Some(link_directory)) = (&self.current, &self.link_directory) else { return };
         let Some(descriptor) = current.bucket.get_descriptor() else { return };
-        let directory = get_claim_directory(link_directory, &current.claim_id);
+        let directory = self.get_claim_directory(link_directory, &current.claim_id);
         let (name, path) = (format_pack_name(hash), directory.join(hash.to_string()));
         let create_link = move || {
             if path.try_exists()? {

@@ -82,3 +82,37 @@ fn an_unreadable_hidden_pack_blocks_neither_the_archive_nor_the_other_hidden_pac
     station.verify_packs().unwrap();
     station.check_samples(0..5);
 }
+
+#[test]
+fn the_links_in_a_reused_bundle_directory_bring_in_no_pack_of_another_fleet() {
+    let root = tempfile::tempdir().unwrap();
+    let [old, new, bundle] = ["old", "new", "bundle"].map(|name| root.path().join(name));
+    [&old, &new, &bundle].into_iter().for_each(|path| fs::create_dir(path).unwrap());
+    let mut settings = ArchiveSettings { binding_directories: vec![bundle], ..create_settings("north") };
+    let (old_disk, disk) = (Disk::new(STATION), Disk::new(STATION));
+    let names = connect_with_settings(&old_disk, &old, settings.clone()).unwrap().pack_separately(0..2);
+    settings.owner.fleet = "other fleet".into();
+    let station = connect_with_settings(&disk, &new, settings).unwrap();
+    station.verify_packs().unwrap();
+    assert_eq!(station.store.read_archive_state().unwrap().packed_count, 0);
+    assert_eq!(Vec::from_iter(names.iter().map(|name| count_links(&old.join(name.as_ref())))), [1, 1]);
+}
+
+fn count_links(path: &std::path::Path) -> u64 {
+    std::os::unix::fs::MetadataExt::nlink(&path.metadata().unwrap())
+}
+
+#[test]
+fn a_start_keeps_only_the_links_to_the_packs_of_its_location() {
+    let (root, disk) = (tempfile::tempdir().unwrap(), Disk::new(STATION));
+    let [old, new, bundle] = ["old", "new", "bundle"].map(|name| root.path().join(name));
+    [&old, &new, &bundle].into_iter().for_each(|path| fs::create_dir(path).unwrap());
+    let settings = ArchiveSettings { binding_directories: vec![bundle], ..create_settings("north") };
+    let names = connect_with_settings(&disk, &old, settings.clone()).unwrap().pack_separately([0]);
+    let path = old.join(names[0].as_ref());
+    connect_with_settings(&disk, &old, settings.clone()).unwrap();
+    assert_eq!(count_links(&path), 2);
+    copy_directory(&old, &new);
+    connect_with_settings(&disk, &new, settings).unwrap().check_samples([0]);
+    assert_eq!(count_links(&path), 1, "deleting the old directory would free no space");
+}
