@@ -4,6 +4,7 @@
 //! Each task keeps its own error, so that the failure of one neither stops nor hides another.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
@@ -111,9 +112,25 @@ impl TaskTimer {
 struct Shared {
     archive: Archive,
     control: Arc<ArchiveControl>,
+    /// The state machine knows of the adopted packs only after the restart.
+    is_restart_requested: AtomicBool,
+    /// The disk may be older than the archive, so a start that has connected waits for [`Lister::review_first_listing`].
+    is_first_listing_pending: AtomicBool,
+    /// The last argument of [`cairn_store::Store::announce_unindexed_packs`].
+    has_unindexed_packs: Mutex<Option<bool>>,
 }
 
 impl Shared {
+    fn announce_unindexed_packs(&self) {
+        let mut announced = self.has_unindexed_packs.lock();
+        let has_unindexed_packs = self.is_restart_requested.load(Ordering::Relaxed)
+            || self.is_first_listing_pending.load(Ordering::Relaxed)
+            || self.archive.has_unindexed_packs().unwrap_or(true);
+        if announced.replace(has_unindexed_packs) != Some(has_unindexed_packs) {
+            self.archive.store.announce_unindexed_packs(has_unindexed_packs);
+        }
+    }
+
     fn is_stopping(&self) -> bool {
         self.archive.reader.bucket.is_cancelled()
     }
@@ -157,10 +174,6 @@ struct Uploader {
     manifest: Option<ManifestFile>,
     /// When a remainder that fills no pack was first seen.
     remainder_seen_at: Option<Instant>,
-    /// The last announced result of [`Archive::has_unindexed_packs`].
-    has_unindexed_packs: Option<bool>,
-    /// The state machine knows of the adopted packs only after the restart.
-    is_restart_requested: bool,
 }
 
 impl Uploader {
@@ -175,15 +188,6 @@ impl Uploader {
             release_timer: TaskTimer::new(Task::Release, Duration::ZERO, MAX_RETRY_DELAY),
             manifest: None,
             remainder_seen_at: None,
-            has_unindexed_packs: None,
-            is_restart_requested: false,
-        }
-    }
-
-    fn announce_unindexed_packs(&mut self, archive: &Archive) {
-        let has_unindexed_packs = self.is_restart_requested || archive.has_unindexed_packs().unwrap_or(true);
-        if self.has_unindexed_packs.replace(has_unindexed_packs) != Some(has_unindexed_packs) {
-            archive.store.announce_unindexed_packs(has_unindexed_packs);
         }
     }
 
@@ -200,18 +204,21 @@ impl Uploader {
         if let Some(claim_error) = shared.run_if_due(&mut self.connection_timer, Archive::connect_location) {
             shared.record_result(Task::Claim, claim_error.map_or(Ok(()), |error| Err(anyhow!(error))));
         }
-        self.announce_unindexed_packs(&shared.archive);
+        shared.announce_unindexed_packs();
         if self.connection_timer.is_failing() {
             self.adoption_timer.due_at = Instant::now();
             self.manifest_read_timer.due_at = Instant::now();
             return false;
         }
         let request_restart = || {
-            self.is_restart_requested = true;
+            shared.is_restart_requested.store(true, Ordering::Relaxed);
             (self.callbacks.request_restart)();
         };
+        // The adoption ends before its request for a restart, and no announcement may come between the two.
+        let announcement_guard = shared.has_unindexed_packs.lock();
         shared.run_if_due(&mut self.adoption_timer, |archive| synchronize_index(archive, request_restart));
-        self.announce_unindexed_packs(&shared.archive);
+        drop(announcement_guard);
+        shared.announce_unindexed_packs();
         if let Some(manifest) = (self.callbacks.poll_manifest)().filter(|new| self.manifest.as_ref() != Some(new)) {
             self.manifest = Some(manifest);
             self.manifest_timer.due_at = Instant::now();
@@ -240,12 +247,26 @@ struct Lister {
     timer: TaskTimer,
     /// The earliest time of the next listing, which bounds their cost in a large archive.
     allowed_at: Instant,
+    /// Includes the numbers of the packs that the first listing has registered.
+    first_numbers: Option<RangeInclusive<u32>>,
 }
 
 impl Lister {
     fn new() -> Self {
         let timer = TaskTimer::new(Task::Listing, MIN_LISTING_INTERVAL, MAX_ADOPTION_RETRY_DELAY);
-        Self { timer, allowed_at: Instant::now() }
+        Self { timer, allowed_at: Instant::now(), first_numbers: None }
+    }
+
+    /// Ends the wait once a check has tried each pack of the first listing. An outage ends it too, because a restart
+    /// during one must not stop the listings of observations.
+    fn review_first_listing(&self, shared: &Shared) {
+        let is_checked = |numbers| matches!(shared.archive.store.has_unchecked_packs(numbers), Ok(false));
+        if shared.is_first_listing_pending.load(Ordering::Relaxed)
+            && (!shared.archive.reader.is_connected() || self.first_numbers.clone().is_some_and(is_checked))
+        {
+            shared.is_first_listing_pending.store(false, Ordering::Relaxed);
+            shared.announce_unindexed_packs();
+        }
     }
 
     fn run_step(&mut self, shared: &Shared) {
@@ -257,7 +278,10 @@ impl Lister {
         if is_failing || started_at < self.allowed_at.max(self.timer.due_at) {
             return;
         }
+        let find_last_number = || archive.store.find_last_pack().ok().flatten().map_or(0, |pack| pack.number);
+        let previous_number = find_last_number();
         shared.run_if_due(&mut self.timer, Archive::register_packs);
+        self.first_numbers.get_or_insert_with(|| previous_number + 1..=find_last_number());
         self.timer.interval = MAX_LISTING_INTERVAL.min(2 * self.timer.interval);
         let factor = if self.timer.is_failing() { 1 } else { LISTING_PAUSE_FACTOR };
         self.allowed_at = Instant::now() + MIN_LISTING_INTERVAL.max(factor * started_at.elapsed());
@@ -292,9 +316,16 @@ impl ArchiveWorker {
             errors: Mutex::default(),
             is_loss_declared: false.into(),
         });
-        let mut worker = Self { shared: Arc::new(Shared { archive, control }), threads: Vec::new() };
+        let shared = Shared {
+            is_restart_requested: false.into(),
+            is_first_listing_pending: archive.reader.is_connected().into(),
+            has_unindexed_packs: Mutex::default(),
+            archive,
+            control,
+        };
+        shared.announce_unindexed_packs();
+        let mut worker = Self { shared: Arc::new(shared), threads: Vec::new() };
         let mut uploader = Uploader::new(callbacks);
-        uploader.announce_unindexed_packs(&worker.shared.archive);
         worker.spawn_thread("cairn-archive", move |shared| uploader.run_step(shared))?;
         let (mut timer, mut schedule) =
             (TaskTimer::new(Task::Scrub, Duration::ZERO, MAX_RETRY_DELAY), ScrubSchedule::new());
@@ -305,6 +336,7 @@ impl ArchiveWorker {
         let mut lister = Lister::new();
         worker.spawn_thread("cairn-listing", move |shared| {
             lister.run_step(shared);
+            lister.review_first_listing(shared);
             false
         })?;
         let mut timer = TaskTimer::new(Task::Probe, PROBE_POLL_INTERVAL, PROBE_POLL_INTERVAL);

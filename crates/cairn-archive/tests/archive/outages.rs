@@ -304,3 +304,22 @@ fn no_local_copy_is_freed_until_the_end_of_an_outage_is_announced() {
     station.archive.release_packs().unwrap();
     assert_eq!(station.store.get_used_bytes(), 0);
 }
+
+#[test]
+fn a_start_on_an_old_disk_has_unindexed_packs_until_it_has_read_the_newer_ones() {
+    let (disk, restored_disk, objects) = (Disk::new(STATION), Disk::new(STATION), create_objects());
+    Station::open(&disk, &objects).pack_separately([0]);
+    copy_directory(disk.path(), restored_disk.path());
+    Station::open(&disk, &objects).pack_separately(1..3);
+    let station = Station::open(&restored_disk, &objects);
+    let callbacks = NodeCallbacks {
+        request_restart: Box::new(|| ()),
+        poll_manifest: Box::new(|| None),
+        publish_manifest: Box::new(drop),
+    };
+    let _worker = ArchiveWorker::spawn(station.archive, callbacks).unwrap();
+    let notices =
+        std::iter::repeat_with(|| restored_disk.notices.recv_timeout(std::time::Duration::from_secs(60)).unwrap());
+    let earlier = notices.take_while(|notice| *notice != Notice::UnindexedPacksChanged { has_unindexed_packs: false });
+    assert_eq!(earlier.filter(|notice| matches!(notice, Notice::Recovered(_))).count(), 2);
+}

@@ -69,6 +69,13 @@ impl Store {
         self.read_index(|connection| select_alias_set(connection, "SELECT * FROM unverified_words", []))
     }
 
+    /// Returns whether one of the packs with `numbers` has never had a check.
+    pub fn has_unchecked_packs(&self, numbers: RangeInclusive<u32>) -> Result<bool> {
+        let sql = "SELECT 1 FROM packs WHERE number BETWEEN ? AND ?
+                   AND +hash NOT NULL AND +verified_at IS NULL AND +failure_count = 0";
+        self.read_index(|connection| Ok(connection.prepare_cached(sql)?.exists(numbers.into_inner())?))
+    }
+
     pub fn summarize_checks(&self) -> Result<CheckSummary> {
         let sql = "SELECT (SELECT min(verified_at) FROM packs WHERE verified_at NOT NULL),
                           (SELECT count(*) FROM packs WHERE due_at NOT NULL),

@@ -1,0 +1,42 @@
+"""Directory archives for `fleet_support.Fleet`."""
+
+from custody_support import *
+
+
+def add_archive(fleet, name, **settings):
+    """Append an [archive] table for a new directory to the node.toml of `name`. Return the directory."""
+    os.mkdir(directory := f"{fleet.root}/{name}.archive")
+    settings = {"location": directory, "pack_delay_s": 1, "local_share": 0.0, **settings}
+    fleet.append_config(
+        name, "\n[archive]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items())
+    )
+    return directory
+
+
+def start_fleet(fleet):
+    for name in fleet.names:
+        require_setup(fleet.start_node(name), f"{name} to start")
+    stations = [name for name in fleet.names if name.startswith("station")]
+    require_setup(
+        fleet.wait_until(lambda: not any(fleet.get_status(name)["catching_up"] for name in stations), 900),
+        "stations that are not catching up",
+    )
+
+
+def get_archive_status(fleet, name):
+    return fleet.get_status(name)["archive"]
+
+
+def wait_until_packed(fleet, name, packed_count):
+    require_setup(
+        fleet.wait_until(lambda: get_archive_status(fleet, name)["packed_count"] == packed_count, 60 * fleet.speed),
+        f"packed_count {packed_count} at {name}",
+    )
+
+
+def start_outage(fleet, name):
+    os.rename(f"{fleet.root}/{name}.archive", f"{fleet.root}/{name}.unmounted")
+    require_setup(
+        fleet.wait_until(lambda: get_archive_status(fleet, name)["error"], 40 * fleet.speed),
+        f"{name} to report the outage",
+    )
