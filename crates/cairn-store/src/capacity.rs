@@ -82,6 +82,10 @@ impl CapacityMeter {
         self.packed_bytes.store(state.packed_footprint_bytes, Ordering::Relaxed);
     }
 
+    pub fn get_packed_bytes(&self) -> u64 {
+        self.packed_bytes.load(Ordering::Relaxed)
+    }
+
     pub fn add_unwritten_bytes(&self, bytes: u64) {
         self.unwritten_bytes.fetch_add(bytes, Ordering::Relaxed);
     }

@@ -8,7 +8,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use cairn_model::alias::{Alias, AliasSet};
-use cairn_model::storage::StorageClass;
+use cairn_model::storage::{StorageClass, get_allocated_bytes};
 use prost::Message as _;
 
 use crate::change::{Change, Effect, Group, Outcome};
@@ -135,8 +135,6 @@ impl Committer {
             tracing::warn!(%error, "cannot checkpoint the index on a full disk");
         }
         let (results, effects) = result?;
-        let segment_count = volume.records.segments.get_segment_count();
-        volume.directory.write_generation(self.index.synced_state.generation, segment_count, !is_recoverable);
         if changes.iter().any(|change| matches!(change, Change::Packs(_) | Change::Quarantine { .. })) {
             let connection = &self.index.connection;
             match read_archive_state(connection).and_then(|state| Ok((state, read_index_bytes(connection)?))) {
@@ -144,6 +142,7 @@ impl Committer {
                 Err(error) => volume.report_index_damage(&error),
             }
         }
+        self.write_generation(&effects, !is_recoverable);
         let frees_records = effects.iter().any(|effect| matches!(effect, Effect::Deleted(_) | Effect::MovedToPack(_)));
         let apply_effects = || effects.into_iter().for_each(|effect| self.apply_effect(effect));
         if frees_records {
@@ -153,6 +152,26 @@ impl Committer {
         }
         self.undecided.clear();
         Ok(results)
+    }
+
+    /// Records the bounds of the committed index. It precedes the commit's `effects`, which may free records.
+    pub fn write_generation(&self, effects: &[Effect], is_synced: bool) {
+        let mut partials =
+            BTreeMap::from_iter(self.partials.iter().map(|(alias, it)| (*alias, it.location.size_bytes)));
+        for effect in effects {
+            match effect {
+                Effect::Indexed { extent, is_whole: false } => {
+                    partials.insert(extent.location.alias, extent.location.size_bytes)
+                }
+                Effect::Indexed { extent, is_whole: true } => partials.remove(&extent.location.alias),
+                _ => None,
+            };
+        }
+        let (volume, partial_bytes) = (&self.volume, partials.into_values().map(get_allocated_bytes).sum::<u64>());
+        let whole_bytes =
+            self.index.state.footprint_bytes.saturating_sub(volume.capacity.get_packed_bytes() + partial_bytes);
+        let segment_count = volume.records.segments.get_segment_count();
+        volume.directory.write_generation(self.index.synced_state.generation, segment_count, whole_bytes, is_synced);
     }
 
     /// If `sync_result` is empty, applies `changes` while the disk writes the segments, and syncs those before the commit.

@@ -67,6 +67,13 @@ pub fn read_segment_count(directory: &Path) -> u64 {
     count.filter(|count| complement == Some(!count)).map_or(0, u64::from)
 }
 
+/// Returns a lower bound of the footprint of the whole records in the segments. Release 0.3.0 recorded none.
+pub fn read_record_footprint_bytes(directory: &Path) -> u64 {
+    let bytes = fs::read(directory.join(GENERATION_FILE)).unwrap_or_default();
+    let [footprint, complement] = [16, 24].map(|offset| Some(u64::from_be_bytes(*bytes.get(offset..)?.first_chunk()?)));
+    footprint.filter(|footprint| complement == Some(!footprint)).unwrap_or(0)
+}
+
 /// The sizes of the file system that holds a directory.
 pub struct FileSystemSpace {
     pub total_bytes: u64,
@@ -182,10 +189,11 @@ impl Directory {
     }
 
     /// A failure is only logged: an older value is still a lower bound. `is_synced` is for a commit whose loss recovery
-    /// must notice, also after a power loss.
-    pub fn write_generation(&self, generation: i64, segment_count: u64, is_synced: bool) {
+    /// must notice, also after a power loss. See [`read_record_footprint_bytes`] for `footprint_bytes`.
+    pub fn write_generation(&self, generation: i64, segment_count: u64, footprint_bytes: u64, is_synced: bool) {
         let counts = [segment_count as u32, !segment_count as u32].map(u32::to_be_bytes);
-        let bytes = [&generation.to_be_bytes(), counts.as_flattened()].concat();
+        let footprints = [footprint_bytes, !footprint_bytes].map(u64::to_be_bytes);
+        let bytes = [&generation.to_be_bytes(), counts.as_flattened(), footprints.as_flattened()].concat();
         let sync_file =
             |file: &File| (self.fault_injector)(DurableStep::SyncGeneration).and_then(|()| file.sync_data());
         if let Some(file) = &*self.generation_file.lock()

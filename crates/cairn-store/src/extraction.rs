@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use cairn_model::envelope::Envelope;
-use cairn_model::storage::StorageClass;
+use cairn_model::storage::{StorageClass, get_allocated_bytes};
 
-use crate::directory::read_segment_count;
+use crate::directory::{read_record_footprint_bytes, read_segment_count};
 use crate::error::{Result, ignore_not_found};
 use crate::identity::Identity;
 use crate::index::file::IndexFile;
@@ -70,7 +70,7 @@ impl Extraction {
     fn visit_segments(&self, visit: &mut impl FnMut(Extracted) -> bool) -> Result<bool> {
         let (records, mut unreadable) = (&self.records, Vec::new());
         let mut addresses = 0..records.segments.find_end_address()?;
-        let (mut claimed_end, mut unclaimed) = (0, Vec::new());
+        let (mut claimed_end, mut unclaimed, mut found_bytes) = (0, Vec::new(), 0);
         // An index names a lost record, and tells it from the remains of an unfinished write.
         let has_index = self.has_index()?;
         let find_unclaimed_bytes = |addresses| if has_index { Ok(None) } else { self.find_nonzero_block(addresses) };
@@ -81,6 +81,7 @@ impl Extraction {
                 result => Some(result?).filter(|payload| blake3::hash(payload) == envelope.header().payload_hash),
             };
             unclaimed.extend(find_unclaimed_bytes(claimed_end..location.address)?);
+            found_bytes += get_allocated_bytes(location.size_bytes);
             claimed_end = claimed_end.max(records.get_range(&location).end);
             // An incomplete record may be a stale one, inside which a newer record starts.
             addresses.start = location.address + records.alignment_bytes;
@@ -106,6 +107,12 @@ impl Extraction {
             if records.segments.read_file_length(segment)? == 0 {
                 missing.push(format!("the file of segment {segment} is missing or empty"));
             }
+        }
+        // Zeros look like free space, and a truncated file like one that was never longer.
+        let missing_bytes = read_record_footprint_bytes(&self.directory).saturating_sub(found_bytes);
+        if !has_index && missing_bytes > 0 {
+            missing
+                .push(format!("the segments lack records of about {missing_bytes} bytes that the lost index listed"));
         }
         Ok(unreadable.chain(unclaimed).chain(missing).map(Extracted::Unidentified).all(visit))
     }

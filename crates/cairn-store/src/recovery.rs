@@ -36,7 +36,7 @@ pub use self::triage::is_zero;
 use self::triage::{Finding, Triage};
 use crate::committer::Committer;
 use crate::config::StoreConfig;
-use crate::directory::{Directory, is_nearly_full, read_generation};
+use crate::directory::{Directory, is_nearly_full, read_generation, read_record_footprint_bytes};
 use crate::error::{Result, StoreError};
 use crate::index::INDEX_FILE;
 use crate::index::consistency::{check_consistency, check_structure};
@@ -134,9 +134,6 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
     };
     let Recovered { index, allocator, partials, retained, unreadable, missing_count, state } = recovered;
     records.segments.finish_recovery();
-    directory.write_generation(index.state.generation, records.segments.get_segment_count(), true);
-    finish_rebuild(&config.directory)?;
-    directory.refill_reserved_space();
     directory.quarantine.read_summary();
     let zero_fill = ZeroFill::new(config.get_reserve_share_bytes() / 2);
     let archive_state = read_archive_state(&index.connection)?;
@@ -155,6 +152,9 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
     }
     let (undecided, pending_removals) = Default::default();
     let committer = Committer { index, volume, partials: partial_extents, undecided, pending_removals, unmarked };
+    committer.write_generation(&[], true);
+    finish_rebuild(&config.directory)?;
+    committer.volume.directory.refill_reserved_space();
     Ok(RecoveredStore { committer, index_file, state, rebuild_cause, missing_count })
 }
 
@@ -244,7 +244,14 @@ impl<'a> Recovery<'a> {
         })?;
         self.empty_log_if_full()?;
         self.salvaged_custody = salvage.get_custody();
-        Ok(Recovered { missing_count: salvage.missing_count as usize, ..self.reclaim_gaps(0, u64::MAX)? })
+        let expected_bytes = read_record_footprint_bytes(&self.config.directory);
+        let recovered = self.reclaim_gaps(0, u64::MAX)?;
+        // Zeros look like free space, and no row is left to tell how many records they have replaced.
+        let missing_bytes = expected_bytes.saturating_sub(recovered.index.state.footprint_bytes);
+        if missing_bytes > 0 {
+            tracing::error!(missing_bytes, "the segments lack records that the index listed");
+        }
+        Ok(Recovered { missing_count: salvage.missing_count.max((missing_bytes > 0).into()) as usize, ..recovered })
     }
 
     fn empty_log_if_full(&self) -> Result<()> {

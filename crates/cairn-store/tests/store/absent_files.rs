@@ -4,7 +4,8 @@ use std::fs;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 
-use cairn_store::{Notice, Store, repair_directory};
+use cairn_model::storage::Transaction;
+use cairn_store::{Extracted, Extraction, Notice, Store, repair_directory};
 
 use crate::recovery::*;
 use crate::support::*;
@@ -123,4 +124,46 @@ fn one_wrong_read_frees_no_copy_when_the_quarantine_is_full() {
     check_sample(&store, &create_sample(0)).unwrap_err();
     store.retry_retained_records().unwrap();
     check_samples(&store, 0..1);
+}
+
+/// Returns the number of whole records, and of reports of damage.
+fn count_extracted(disk: &Disk) -> [usize; 2] {
+    let mut counts = [0; 2];
+    let count_record = |record| {
+        counts[usize::from(!matches!(record, Extracted::Whole { .. }))] += 1;
+        true
+    };
+    Extraction::new(disk.path()).visit_records(count_record).unwrap();
+    counts
+}
+
+#[test]
+fn records_that_are_zeroed_or_cut_off_while_the_index_is_lost_are_reported_by_an_extraction_and_a_start() {
+    for (node, kept_count, is_zeroed) in [(ROBOT, 0, true), (ROBOT, 3, true), (ROBOT, 3, false), (STATION, 0, true)] {
+        let disk = fill_disk(node);
+        let (path, address) = (disk.path().join(SEGMENT), locate_record(&disk, kept_count).0);
+        let mut bytes = fs::read(&path).unwrap();
+        if is_zeroed {
+            bytes[address as usize..].fill(0)
+        } else {
+            bytes.truncate(address as usize)
+        }
+        fs::write(path, bytes).unwrap();
+        delete_index(&disk);
+        let context = format!("{node:?}, kept_count: {kept_count}, is_zeroed: {is_zeroed}");
+        assert_eq!(count_extracted(&disk), [kept_count as usize, 1], "{context}");
+        assert_eq!(disk.open_store().get_missing_record_count(), 1, "{context}");
+    }
+}
+
+#[test]
+fn deleted_records_are_not_reported_as_missing_when_the_index_is_lost() {
+    let disk = fill_disk(ROBOT);
+    let store = disk.open_store();
+    commit_transaction(&store, Transaction { to_cache: create_set(0..2), ..Transaction::default() }).unwrap();
+    delete_aliases(&store, create_set(0..2)).unwrap();
+    drop(store);
+    delete_index(&disk);
+    assert_eq!(count_extracted(&disk), [2, 0]);
+    assert_eq!(disk.open_store().get_missing_record_count(), 0);
 }
