@@ -192,3 +192,59 @@ async fn a_robot_reads_commits_and_starts_on_a_full_btrfs() {
         }
     }
 }
+
+/// Returns the first release's robot with `put_count` more unsaved observations, in an index of that release's schema.
+async fn copy_robot_with_backlog(directory: &Path, put_count: u32) -> PathBuf {
+    let bundle = copy_released_bundle("robot", directory);
+    let get_path = |name| bundle.join("data").join(name);
+    let identity = fs::read(get_path("store.json")).unwrap();
+    edit_config(&bundle, |config| config["storage_bytes"] = 1_000_000_000.into());
+    let node = NodeProcess::start(&bundle);
+    let client = node.build_client();
+    let put_payloads = (0..put_count).map(|index| put_payload(&client, index.to_be_bytes().into()));
+    stream::iter(put_payloads).buffer_unordered(16).try_collect::<Vec<_>>().await.unwrap();
+    drop(node);
+    assert!(run_on_bundle("repair", &bundle, &[]).0);
+    fs::rename(get_path("index.sqlite"), bundle.join("migrated.sqlite")).unwrap();
+    let index = rusqlite::Connection::open(get_path("index.sqlite")).unwrap();
+    index.execute_batch("PRAGMA auto_vacuum = FULL; PRAGMA user_version = 1").unwrap();
+    index.execute_batch(include_str!("../../../cairn-store/src/index/migrations/initial.sql")).unwrap();
+    index.execute("ATTACH ? AS migrated", [bundle.join("migrated.sqlite").to_str()]).unwrap();
+    for table in ["state", "payloads", "tiles", "alias_words", "entries"] {
+        let sql = "SELECT group_concat(name) FROM pragma_table_info(?, 'main')";
+        let columns: String = index.query_row(sql, [table], |row| row.get(0)).unwrap();
+        let sql = format!("DELETE FROM main.{table}; INSERT INTO main.{table} SELECT {columns} FROM migrated.{table}");
+        index.execute_batch(&sql).unwrap();
+    }
+    // The first release had other keys for its tiles, so the migration rewrites every row.
+    index.execute_batch("UPDATE main.payloads SET tile = tile + 1").unwrap();
+    fs::write(get_path("store.json"), identity).unwrap();
+    ["store.copy.json", "owner.json"].into_iter().for_each(|name| fs::remove_file(get_path(name)).unwrap());
+    bundle
+}
+
+#[tokio::test]
+#[should_panic(expected = "the full robot of the first release did not start")]
+async fn a_full_robot_of_the_first_release_starts_with_room_for_a_rebuild_of_its_index() {
+    const PUT_COUNT: u32 = 6000;
+    let directory = tempfile::tempdir().unwrap();
+    let script = "mv data old && mkdir data && mount -t tmpfs -o size=64M data data && cp -rT old data \
+&& : > data/ballast && echo && exec cat";
+    let disk = SmallDisk::mount_with_script(copy_robot_with_backlog(directory.path(), PUT_COUNT).await, script)
+        .expect("skipped, but with a mount the full robot of the first release did not start");
+    disk.fill_disk();
+    let filler = File::options().write(true).open(disk.get_filler_path()).unwrap();
+    filler.set_len(filler.metadata().unwrap().len() - 2_600_000).unwrap();
+    let run_cairn = |arguments: [&str; 2]| {
+        disk.build_command().args(arguments).arg(&disk.bundle).stdin(Stdio::null()).output().unwrap()
+    };
+    let output = run_cairn(["node", "--exit-on-stdin-close"]);
+    if !output.status.success() {
+        assert!(String::from_utf8_lossy(&output.stderr).contains("upgrading the index needs"), "{output:?}");
+        let repair_output = run_cairn(["repair", "--rebuild-index"]);
+        assert!(repair_output.status.success(), "{repair_output:?}");
+    }
+    let status = disk.start_node().build_client().get_status().await.unwrap();
+    assert!(status.backlog.count >= PUT_COUNT.into() && status.lost.is_empty(), "{status:?}");
+    assert!(output.status.success(), "the full robot of the first release did not start");
+}
