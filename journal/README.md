@@ -169,6 +169,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Brief outages voided all receipts, and kept a station from signing](flapping-archive-stops-receipts.md)
 - [A node could not start on a full Btrfs, or rebuild its index on a full disk](full-disk-prevents-start.md)
 - [A robot said that it was full after its backlog was saved](full-flag-outlasts-backlog.md)
+- [A full robot could not migrate its index](full-robot-cannot-upgrade.md)
 - [A full robot of 0.1.0 does not upgrade by itself (open)](full-robot-of-first-release-cannot-upgrade.md)
 - [A full table stores headers that its next write deletes](full-table-flips-headers.md)
 - [A correction that is dated in the future hid a hazard](future-correction-hides-hazard.md)
@@ -196,6 +197,10 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [`known` valued withdrawn scans, and missed those in a narrow polygon (open at the edge of a wide one)](known-contradicts-scans.md)
 - [Large numbers in `properties` came back rounded](large-property-is-rounded.md)
 - [The last copy was evicted or not sent](last-copies.md)
+- [Links in the bundle brought another fleet's observations into an archive](pack-links-import-other-fleet.md)
+- [Links in the bundle kept the space of a moved archive](pack-links-keep-moved-archive.md)
+- [A rolled-back station passed as whole before it had looked for newer packs](rollback-ignores-newer-packs.md)
+- [A station that restarts during two outages stays catching up](two-outages-prolong-catching-up.md)
 - [A wiped station was taken for a new one](wipe-looks-like-new-station.md)
 - [A capture or an upload evicted a possible last copy](capture-evicts-last-copy.md)
 - [A robot evicted a last copy while the news of its loss was on the link](eviction-precedes-announced-loss.md)
@@ -356,3 +361,4 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A watch without a cursor skipped changes when it was retried](watch-retry-skips-changes.md)
 - [Two nodes with a working path never linked](working-path-never-links.md)
 - [A write error inside a payload was ignored](write-error-inside-payload.md)
+- [A zeroed segment went unreported when the index was lost too](zeroed-segment-without-index.md)
