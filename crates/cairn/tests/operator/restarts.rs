@@ -82,11 +82,13 @@ fn count_nodes(fleet_status: &serde_json::Value) -> Option<usize> {
 #[test]
 fn station_with_a_new_disk_and_the_bundle_of_its_enrolment_learns_of_later_peers() {
     let workspace = Workspace::new();
-    let [north, _south, _rover] = start_fleet(&workspace);
+    let [north, south, _rover] = start_fleet(&workspace);
     reset_north(&workspace, north);
+    drop(south);
     let _north = workspace.start_node("north");
     // The robot dials it during their permanent contact.
     workspace.wait_until("north", "status --fleet", |status| count_nodes(status) == Some(3));
+    let _south = workspace.start_node("south");
     let id = workspace.put_observation("rover", Timestamp::now());
     workspace.wait_until_saved("rover", &id);
 }
