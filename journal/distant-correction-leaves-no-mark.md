@@ -22,6 +22,7 @@ Sending the scan's own zone was rejected too: a request would then have to list 
 
 **Test.** `a_correction_far_from_its_predecessor_marks_it_on_other_robots` and
 `a_distant_correction_marks_a_scan_that_only_stations_and_one_robot_hold` in `crates/cairn/tests/faults/answers.rs`,
+`a_satellite_gets_a_header_again_until_it_lists_it_in_the_global_zone` in `crates/cairn-core/src/headers/tests/mod.rs`,
 `the_correction_of_a_distant_scan_enters_the_global_zone_in_any_order_and_travels_with_it` in the store's tests,
 `tests/cases/distant_correction_in_any_order.py` and `tests/cases/distant_correction_of_scan_leaves_no_mark.py`.
 

@@ -262,6 +262,13 @@ impl TestFleet {
         }
     }
 
+    /// Lists `alias` in the global zone too, as a store does with the correction of a distant scan, and restarts the node.
+    pub fn add_global_zone(&mut self, id: NodeId, alias: Alias) {
+        let block = self.get_node(id).blocks.get_mut(&BlockKey::from_alias(alias)).expect("a stored header");
+        block.add_to_zone(AliasWord::from_alias(alias).bits, Zone::GLOBAL);
+        self.restart_node(id);
+    }
+
     /// Retires every stream of `station` that its exchange permits.
     pub fn retire_streams(&mut self, station: NodeId) {
         let node = self.get_node(station);

@@ -46,6 +46,24 @@ fn a_robot_gets_the_distinct_headers_near_it_once() {
 }
 
 #[test]
+fn a_satellite_gets_a_header_again_until_it_lists_it_in_the_global_zone() {
+    let mut fleet = TestFleet::new();
+    let correction = fleet.capture_observation(SCOUT, HOLE, 0);
+    fleet.run_pass(SCOUT, SATELLITE, 10);
+    fleet.run_pass(SATELLITE, STATION, 10);
+    let count_sent_headers = |fleet: &mut TestFleet| {
+        fleet.traffic.clear();
+        fleet.run_pass(SATELLITE, STATION, 10);
+        fleet.traffic[&(STATION, SATELLITE)].header_count
+    };
+    assert_eq!(count_sent_headers(&mut fleet), 0);
+    fleet.add_global_zone(STATION, correction);
+    assert_eq!(count_sent_headers(&mut fleet), 1, "the satellite does not learn of the global zone");
+    fleet.add_global_zone(SATELLITE, correction);
+    assert_eq!(count_sent_headers(&mut fleet), 0);
+}
+
+#[test]
 fn robots_and_satellites_relay_without_a_station_and_claim_nothing() {
     let mut fleet = TestFleet::new();
     let hole = fleet.capture_observation(SCOUT, HOLE, 0);
