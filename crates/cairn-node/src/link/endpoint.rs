@@ -1,5 +1,6 @@
 //! The node's QUIC endpoints, one per address family, and the handshakes in progress on them.
 
+use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use cairn_model::fleet::NodeId;
 use quinn::{Connection, ConnectionError, ConnectionId, EndpointConfig, Incoming, TokioRuntime, TransportErrorCode};
 use quinn_proto::RandomConnectionIdGenerator;
 use tokio::runtime;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::error::Elapsed;
 use tokio::time::timeout;
@@ -53,6 +54,8 @@ pub struct Endpoint {
     /// Runs handshakes and connections.
     workers: runtime::Handle,
     handshakes: JoinSet<EndpointEvent>,
+    /// By source and claimed dialer. Dropping a sender ends that handshake.
+    accepted_dials: HashMap<(SocketAddr, Option<NodeId>), oneshot::Sender<()>>,
 }
 
 fn get_family_index(address: SocketAddr) -> usize {
@@ -68,7 +71,15 @@ impl Endpoint {
         tls: TlsConfigs,
         workers: runtime::Handle,
     ) -> io::Result<Self> {
-        let mut endpoint = Self { node, families: [None, None], beacons, tls, workers, handshakes: JoinSet::new() };
+        let mut endpoint = Self {
+            node,
+            families: [None, None],
+            beacons,
+            tls,
+            workers,
+            handshakes: JoinSet::new(),
+            accepted_dials: HashMap::new(),
+        };
         sockets.into_iter().try_for_each(|socket| endpoint.add_socket(socket))?;
         Ok(endpoint)
     }
@@ -152,11 +163,22 @@ impl Endpoint {
         }
         let mut config = self.tls.server.clone();
         config.transport_config(profile.build_transport_config(false, profile.get_acceptor_rtt()));
+        // A node has one dial per peer, so this one ends the last, whose repeated answers would fill a slow link.
+        let (cancellation, cancelled) = oneshot::channel();
+        self.accepted_dials.retain(|_, cancellation| !cancellation.is_closed());
+        let dialer = find_claimed_dialer(&incoming).map(|(node, _)| node);
+        self.accepted_dials.insert((incoming.remote_address(), dialer), cancellation);
         let connecting = {
             let _context = self.workers.enter();
             incoming.accept_with(Arc::new(config))
         };
-        self.spawn_handshake(None, path_kind, async move { Ok(connecting?.await?) });
+        self.spawn_handshake(None, path_kind, async move {
+            tokio::select! {
+                biased;
+                connection = connecting? => Ok(connection?),
+                _ = cancelled => Err(ConnectionError::TimedOut.into()),
+            }
+        });
         // The socket's reader shares this thread, and earlier handshakes wait for it.
         tokio::task::yield_now().await;
     }

@@ -56,6 +56,13 @@ pub struct DialTiming {
     pub timeout: Duration,
 }
 
+impl DialTiming {
+    /// Returns the timing for a link whose queue the answers to earlier dials have filled.
+    pub fn stretch_durations(self) -> Self {
+        Self { initial_rtt: 3 * self.initial_rtt, timeout: 3 * self.timeout }
+    }
+}
+
 /// How a test cluster scales the links. Both are 1 outside one.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct LinkScale {

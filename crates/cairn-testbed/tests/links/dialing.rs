@@ -225,3 +225,16 @@ async fn abandoned_dial_sends_nothing_more() {
     // The dial, the two datagrams of its repetition, and the next dial.
     assert!(dial_ids.len() <= 4, "dial_ids {dial_ids:?}");
 }
+
+/// The answers to abandoned dials fill the queue, in which the answer to each further dial then waits.
+#[tokio::test]
+async fn abandoned_dials_do_not_jam_a_slow_link_for_good() {
+    let mut network = Network::create(&NODES[..4], &[build_contact(ROBOT, SATELLITE, 0..DAY_S)], 20.0);
+    network.emulator.override_link(SATELLITE, ROBOT, |link| link.rate_factor = 400.0 / 2e6);
+    let [robot, satellite] = start_pair(&network);
+    let id = put_observation(robot.handle(), 1, 1000).await.unwrap().id;
+    network.start_clock(&[]);
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    network.emulator.override_link(SATELLITE, ROBOT, |link| link.rate_factor = 4800.0 / 2e6);
+    wait_for_payload(&satellite, id).await;
+}
