@@ -41,6 +41,45 @@ fn upload_that_one_peer_fails_to_store_goes_on_another_link() {
     assert_eq!(receive_transfers(&mut robot, SATELLITE, 2), [0]);
 }
 
+/// Like [`receive_transfers`], for a robot with several links.
+fn receive_uploads(robot: &mut Harness, peer: NodeId) -> Vec<u32> {
+    let receive = |_| {
+        robot.sent = robot.take_sent(peer);
+        receive_transfers(robot, peer, 1)
+    };
+    (0..2).flat_map(receive).collect()
+}
+
+/// Returns a robot whose link to a satellite has dropped upload 0, which a station has then failed to store.
+fn create_robot_with_failing_peer() -> Harness {
+    let mut robot = Harness::new(ROBOT);
+    robot.store_in_custody(0);
+    let sent = [STATION, SATELLITE].map(|peer| {
+        robot.open_link(peer);
+        receive_uploads(&mut robot, peer)
+    });
+    assert_eq!(sent, [vec![0], vec![]]);
+    robot.pass_message(STATION, Message::Unstored(create_set([0]).to_encoded()));
+    robot
+}
+
+#[test]
+fn open_link_sends_the_upload_that_it_has_dropped_once_the_other_peer_fails_to_store_it() {
+    assert_eq!(receive_uploads(&mut create_robot_with_failing_peer(), SATELLITE), [0]);
+}
+
+#[test]
+fn new_upload_goes_on_both_links_until_the_failing_peer_acknowledges_one() {
+    let mut robot = create_robot_with_failing_peer();
+    let sent = [1, 2].map(|sequence| {
+        robot.store_in_custody(sequence);
+        let sent = [STATION, SATELLITE].map(|peer| receive_uploads(&mut robot, peer).contains(&sequence));
+        robot.pass_message(STATION, Message::Acknowledge(create_offer(sequence)));
+        sent
+    });
+    assert_eq!(sent, [[true, true], [true, false]]);
+}
+
 #[test]
 fn station_reloads_what_a_linked_satellite_no_longer_lists() {
     let mut station = Harness::new(STATION);

@@ -60,6 +60,8 @@ pub struct LinkScheduler {
     next_inventory: Option<AliasSet>,
     /// What the peer has failed to store, and has not acknowledged since.
     unstored: AliasSet,
+    /// Whether the peer has reported a failed write since its last acknowledgement. Its next report may take minutes.
+    is_peer_failing: bool,
     /// Used towards a robot, and between stations.
     resends: Resends,
     /// What the deliveries of the present plan lack of [`FULL_PLAN_SHARE`].
@@ -97,6 +99,7 @@ impl LinkScheduler {
             holdings: AliasSet::new(),
             next_inventory: None,
             unstored: AliasSet::new(),
+            is_peer_failing: false,
             resends: Resends::default(),
             unplanned_bytes: u64::MAX,
             archived: None,
@@ -260,15 +263,17 @@ impl LinkScheduler {
     pub fn record_unstored(&mut self, aliases: &AliasSet) {
         self.holdings.remove_all(aliases);
         self.unstored.insert_all(aliases);
+        self.is_peer_failing = true;
     }
 
     pub fn record_stored(&mut self, alias: Alias) {
         self.unstored.remove(alias);
+        self.is_peer_failing = false;
     }
 
-    /// Returns whether the peer holds `alias`, or is being sent it without having failed to store it before.
+    /// Returns whether the peer holds `alias`, or is being sent it, while its writes succeed and none of `alias` has failed.
     pub fn is_likely_held(&self, alias: Alias) -> bool {
-        self.holdings.contains(alias) && !self.unstored.contains(alias)
+        !self.is_peer_failing && self.holdings.contains(alias) && !self.unstored.contains(alias)
     }
 
     /// Forgets the peer's holdings, which on a long link its evictions have made wrong.
