@@ -5,9 +5,11 @@ The progress of `.` went to the intent named `progress`.
 
 **Cause.** URLs drop those path segments, also when they are percent-encoded.
 
-**Fix.** The node refuses both names with status 400, and the Rust client with `Error::InvalidName`. Python can still delete an intent that
-has such a name.
+**Fix.** The Rust client refuses both names with `Error::InvalidName`.
 
-**Test.** `an_intent_whose_name_a_url_would_drop_is_refused` in `crates/cairn/tests/api/exactness.rs`.
+**Failed attempt.** The node refused them too, with status 400. That broke Python programs, for which these names work.
 
-**Cost.** A program that uses one of these names needs another.
+**Test.** `the_client_refuses_an_intent_name_that_a_url_would_drop_and_the_node_accepts_it` in `crates/cairn/tests/api/exactness.rs`,
+and `test_an_intent_name_stays_one_path_segment` in `tests/test_python_client.py`.
+
+**Cost.** The Rust client and the command line cannot address an intent with such a name. Python can delete it.

@@ -37,13 +37,6 @@ pub async fn put_intent(
     JsonBody(mut intent): JsonBody<Intent>,
 ) -> ApiResult<Json<Intent>> {
     validate_name("name", &name, MAX_NAME_BYTES)?;
-    if matches!(&*name, "." | "..") {
-        return Err(ApiError::for_field(
-            "name",
-            name,
-            "most clients drop it from a URL, and so could not delete the intent",
-        ));
-    }
     if let Some(other_name) = intent.name.replace(name.clone()).filter(|other_name| *other_name != name) {
         return Err(ApiError::for_field("name", other_name, format!("the name in the path is {name:?}")));
     }

@@ -67,7 +67,7 @@ async fn the_client_reads_the_deepest_properties_that_a_header_can_have() {
 }
 
 #[tokio::test]
-async fn an_intent_whose_name_a_url_would_drop_is_refused() {
+async fn the_client_refuses_an_intent_name_that_a_url_would_drop_and_the_node_accepts_it() {
     let node = TestNode::start_robot();
     let client = node.build_client(Scope::Write);
     let intent = cairn_client::Intent::for_area("valley", "2027-01-01T00:00:00Z".parse().unwrap());
@@ -90,7 +90,10 @@ async fn an_intent_whose_name_a_url_would_drop_is_refused() {
         let (mut stream, mut response) = (tokio::net::TcpStream::connect(node.address).await.unwrap(), String::new());
         tokio::io::AsyncWriteExt::write_all(&mut stream, request.as_bytes()).await.unwrap();
         tokio::io::AsyncReadExt::read_to_string(&mut stream, &mut response).await.unwrap();
-        assert!(response.starts_with("HTTP/1.1 400") && response.contains(r#""field":"name""#), "{response}");
+        assert!(
+            response.starts_with("HTTP/1.1 200") && response.contains(&format!(r#""name":"{name}""#)),
+            "{response}"
+        );
     }
 }
 
