@@ -60,9 +60,10 @@ impl Store {
     }
 
     pub(crate) fn start_thread(config: &StoreConfig, committer: Committer, index_file: IndexFile) -> Result<Self> {
+        // An error after the thread's start would leave the directory locked until that thread has ended.
+        let connections = ConnectionPool::new(index_file, config.index_cache_bytes)?;
         let (volume, (jobs, receiver)) = (committer.volume.clone(), mpsc::channel());
         let thread = thread::Builder::new().name("cairn-store".into()).spawn(|| committer.run_jobs(receiver))?;
-        let connections = ConnectionPool::new(index_file, config.index_cache_bytes)?;
         let missing_record_count = config.missing_record_count.clone();
         Ok(Self(Arc::new(Shared {
             connections,

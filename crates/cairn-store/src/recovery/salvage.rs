@@ -157,6 +157,25 @@ pub fn check_read_timeout(directory: &Path, is_forced: bool, cause: &dyn std::fm
     Err(StoreError::from_directory(directory, reason))
 }
 
+/// The failed reads of the old index that a salvage has gone on without.
+#[derive(Default)]
+struct SkippedReads {
+    /// The first error that shows no damage, so that a later start may read more.
+    transient_error: Option<StoreError>,
+}
+
+impl SkippedReads {
+    fn record_error(&mut self, error: StoreError) {
+        if !matches!(error, StoreError::IndexDamaged(_)) {
+            self.transient_error.get_or_insert(error);
+        }
+    }
+
+    fn skip_error<T>(&mut self, result: Result<T>) -> Option<T> {
+        result.map_err(|error| self.record_error(error)).ok()
+    }
+}
+
 impl Salvage {
     /// Returns the salvage of an unfinished rebuild, or else takes it from `index_file` and makes it durable.
     pub fn prepare(directory: &Directory, index_file: &IndexFile, records: &Records, is_forced: bool) -> Result<Self> {
@@ -171,23 +190,32 @@ impl Salvage {
                 }
             }
         }
+        let mut skipped = SkippedReads::default();
         let connection = index_file.open_reader();
         let mut salvage = Self::default();
         if let Ok(connection) = &connection
             && directory.profile.has_sole_copies
         {
-            salvage.sole_copies = list_sole_copies(connection, records);
+            salvage.sole_copies = list_sole_copies(connection, records, &mut skipped);
         }
         if let Ok(connection) = &connection
             && !directory.profile.is_archive
         {
-            salvage.custody = read_alias_set(connection, "custody").ok().map(|custody| custody.to_encoded());
+            salvage.custody =
+                skipped.skip_error(read_alias_set(connection, "custody")).map(|custody| custody.to_encoded());
         }
         match connection.as_ref().map_err(Clone::clone).and_then(|it| salvage.add_absent_records(it, records)) {
-            Err(error) if error.is_index_damage() => salvage.add_missing_segments(&directory.path, records)?,
+            Err(error) if error.is_index_damage() => {
+                skipped.record_error(error);
+                salvage.add_missing_segments(&directory.path, records)?;
+            }
             result => result?,
         }
-        if connection.as_ref().is_ok_and(|connection| has_lost_commits(connection, &directory.path)) {
+        let is_outdated = connection.as_ref().is_ok_and(|it| has_lost_commits(it, &directory.path, &mut skipped));
+        if let Some(error) = &skipped.transient_error {
+            check_read_timeout(&directory.path, is_forced, error)?;
+        }
+        if is_outdated {
             tracing::error!("the latest control records are lost");
             directory.quarantine.mark_control_records_lost()?;
         }
@@ -270,25 +298,25 @@ impl Salvage {
 }
 
 /// Skips whatever cannot be read: the scan of the records reports those losses too, with less detail.
-fn list_sole_copies(connection: &Connection, records: &Records) -> Vec<SoleCopy> {
-    let losses = read_losses(connection).unwrap_or_default();
+fn list_sole_copies(connection: &Connection, records: &Records, skipped: &mut SkippedReads) -> Vec<SoleCopy> {
+    let losses = skipped.skip_error(read_losses(connection)).unwrap_or_default();
     let mut copies: Vec<_> = losses.iter().map(|loss| SoleCopy::new(loss.alias, loss.id_prefix)).collect();
-    for alias in read_alias_set(connection, "custody").unwrap_or_default().iter() {
-        match find_row(connection, alias) {
-            Ok(Some(row)) if row.is_whole() => {
+    for alias in skipped.skip_error(read_alias_set(connection, "custody")).unwrap_or_default().iter() {
+        match skipped.skip_error(find_row(connection, alias)) {
+            Some(Some(row)) if row.is_whole() => {
                 let addresses = records.get_range(&row.location);
                 let copy = SoleCopy::new(alias, Some(row.id_prefix));
                 copies.push(SoleCopy { start_address: addresses.start, end_address: addresses.end, ..copy });
             }
-            Ok(_) => {}
-            Err(_) => copies.push(SoleCopy::new(alias, None)),
+            Some(_) => {}
+            None => copies.push(SoleCopy::new(alias, None)),
         }
     }
     copies
 }
 
-fn has_lost_commits(connection: &Connection, directory: &Path) -> bool {
+fn has_lost_commits(connection: &Connection, directory: &Path, skipped: &mut SkippedReads) -> bool {
     let generation = connection.query_row("SELECT generation FROM state", [], |row| row.get::<_, i64>(0));
     let min_generation = read_generation(directory).filter(|generation| *generation != DAMAGED_GENERATION);
-    generation.is_ok_and(|generation| Some(generation) < min_generation)
+    skipped.skip_error(generation.map_err(Into::into)).is_some_and(|generation| Some(generation) < min_generation)
 }
