@@ -247,8 +247,10 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A pack that returned with one bad byte was never read again](pack-returns-altered.md)
 - [A tiered station exceeded its quota by a third](packed-rows-exceed-quota.md)
 - [Parallel reads from a slow object store timed out for ever](parallel-reads-time-out.md)
+- [Dropped idle connections failed requests to the object store](idle-connections-exhaust-retries.md)
 - [A carrier never got the whole of a payload inside which a pass had ended](partly-uploaded-payload-never-carried.md)
 - [A passing read error on the index caused a rebuild](passing-index-error-forces-rebuild.md)
+- [A passing read error during a rebuild hid lost puts](rebuild-skips-unread-losses.md)
 - [A paused satellite kept a claim from a shared clock lead](paused-satellite-keeps-postdated-claim.md)
 - [A docked robot's link deleted this week's plan](permanent-robot-link-deletes-plan.md)
 - [A download displaced a listed payload before two minutes](pin-ends-before-two-minutes.md)
@@ -348,6 +350,8 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [One failed read of the archived manifest](unread-archived-manifest.md)
 - [A log pipe that nobody read stopped all links](unread-log-pipe-stops-saving.md)
 - [One unreadable put made every query of its area fail](unreadable-put-fails-all-queries.md)
+- [One unreadable put made a robot's listing and export fail](unreadable-put-fails-listing.md)
+- [An import failed for a record that its source had replaced](import-reports-replaced-record.md)
 - [An unreadable scan hid a robot's own hazards](unreadable-scan-hides-own-hazards.md)
 - [A passing read error left a false loss in the status](unreadable-zeros-stay-listed-as-lost.md)
 - [A peer whose writes failed kept every put from all other links](unwritable-peer-blocks-uploads.md)

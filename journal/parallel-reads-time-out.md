@@ -8,13 +8,18 @@ Found by the object storage tester, a model, on real processes.
 
 **Fix.** A read of a range times out only after 15 s without a further part of its response, or of 256 KiB of a file.
 That alone was not enough: the station answers once it has verified the payload, so the same export then reached the client's timeout of 60 s.
-After such a timeout, `cairn export` and `cairn import` download one payload at a time, and repeat it up to 8 times while the node answers a request for its status.
+While the node answers other requests, the Rust client gives a download one more timeout for each 256 KiB, as it does for an upload.
 Sending unverified or partial payloads earlier was rejected, because a failure could then only close the connection.
 
-**Cost.** The first timeout wastes a minute of the link. A server that sends a few bytes every 15 s holds a read for as long as it does so; the limit of 32 stalled reads bounds that.
-Other programs that download in parallel need a longer timeout on such a link.
+**A failed attempt.** At first the commands fell back to one download at a time after a timeout. The station finishes abandoned reads, so each repeat added to the load of the link.
+A tester of that fix, a model, ran the export on real processes, and also found that [dropped idle connections](idle-connections-exhaust-retries.md) failed requests. The whole script took:
 
-**Tests.** `parallel_reads_of_a_slow_link_outlast_the_timeout_of_one` and `read_that_stalls_times_out` in `crates/cairn-archive/tests/archive/transfers.rs`, and those in `crates/cairn/src/requests/download_queue.rs`.
+| Link | The bytes alone | With the fallback | With the fix |
+| --- | --- | --- | --- |
+| 4 Mbit/s | 80 s | 290 s twice; another run failed | 94 s |
+| 1.5 Mbit/s | 213 s | 772 s, and the pack was reported as unreadable | 228 s |
 
-**Not confirmed on real processes.** In the one run of the tester's script with both changes, on a loaded machine, the first export ended with status 503 after the station's requests through the script's proxy
-had failed to be sent. The second had not ended when the run was stopped after 7 minutes. The cause of neither is known.
+**Cost.** A server that sends a few bytes every 15 s holds a read for as long as it does so; the limit of 32 stalled reads bounds that.
+A download from a node whose disk hangs while its API responds fails only after up to 33 timeouts. Other clients that download in parallel need a longer timeout on such a link.
+
+**Tests.** `parallel_reads_of_a_slow_link_outlast_the_timeout_of_one` and `read_that_stalls_times_out` in `crates/cairn-archive/tests/archive/transfers.rs`, and `download_may_start_later_than_the_timeout_while_the_node_responds` in `crates/cairn/tests/api/retries.rs`.

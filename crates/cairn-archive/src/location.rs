@@ -14,6 +14,8 @@ use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig};
 use reqwest::Url;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A firewall or proxy can drop idle connections silently, and more of them than a request has retries.
+const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// The callers repeat whole steps, so retries here only need to hide a short failure.
 const RETRY_COUNT: usize = 3;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -126,7 +128,10 @@ impl Location {
                 let _ = rustls::crypto::ring::default_provider().install_default();
                 let is_plain_http = endpoint.as_ref().is_some_and(|url| url.scheme() == "http");
                 // `Bucket` sets each request's timeout by its size.
-                let options = ClientOptions::new().with_timeout_disabled().with_connect_timeout(CONNECT_TIMEOUT);
+                let options = ClientOptions::new()
+                    .with_timeout_disabled()
+                    .with_connect_timeout(CONNECT_TIMEOUT)
+                    .with_pool_idle_timeout(IDLE_CONNECTION_TIMEOUT);
                 let retry = RetryConfig {
                     backoff: BackoffConfig::default(),
                     max_retries: RETRY_COUNT,

@@ -19,7 +19,8 @@ pub struct ClientOptions {
     /// No retry starts later than this after the first failure. Each waits for as long as `Retry-After` asks.
     pub retry_timeout: Duration,
     /// The longest time in which no part of a request leaves, and no part of its response arrives. Socket buffers hide
-    /// the progress of an upload, so while the node answers other requests it gets one more for each 256 KiB, up to 32.
+    /// the progress of an upload, and a node verifies a payload before it sends it. So while the node answers other
+    /// requests, either transfer gets one more for each 256 KiB, up to 32.
     pub timeout: Duration,
     /// PEM certificates to trust for an `https` URL, in place of the system's.
     pub root_certificates_pem: Option<Vec<u8>>,
@@ -96,7 +97,8 @@ impl Client {
     /// Returns the payload after verifying it against `header.payload_hash`.
     pub async fn get_payload(&self, header: &Header) -> Result<Bytes, Error> {
         let request = self.build_request(Method::GET, &["observations", &header.id, "payload"]);
-        let (_, payload) = self.send_request(request).await?;
+        let size_bytes = header.size_bytes.try_into().unwrap_or(usize::MAX);
+        let (_, payload) = self.transport.send_transfer(request.build()?, None, size_bytes).await?;
         let actual = blake3::hash(&payload).to_string();
         if actual != header.payload_hash {
             return Err(Error::PayloadMismatch {

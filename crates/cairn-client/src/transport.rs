@@ -16,7 +16,8 @@ const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// An upload counts as progressing whenever the connection takes another block.
 const UPLOAD_BLOCK_BYTES: usize = 64 << 10;
-/// What the socket buffers on the way can hold of an upload, and how much of that must drain in each timeout.
+/// What the socket buffers on the way can hold of an upload, or a node of a download that it verifies, and how much of
+/// that must move in each timeout.
 const MAX_BUFFERED_BYTES: usize = 8 << 20;
 const BYTES_PER_PROBE: usize = 256 << 10;
 
@@ -44,12 +45,24 @@ impl<E: Into<Error>> From<E> for Failure {
 impl Transport {
     /// `payload` replaces the body of `request`.
     pub async fn send_request(&self, request: Request, payload: Option<Bytes>) -> Result<(StatusCode, Bytes), Error> {
+        let size_bytes = payload.as_ref().map_or(0, Bytes::len);
+        self.send_transfer(request, payload, size_bytes).await
+    }
+
+    /// As [`Self::send_request`], for a request that uploads or downloads a payload of `size_bytes`.
+    pub async fn send_transfer(
+        &self,
+        request: Request,
+        payload: Option<Bytes>,
+        size_bytes: usize,
+    ) -> Result<(StatusCode, Bytes), Error> {
+        let probe_count = size_bytes.min(MAX_BUFFERED_BYTES) / BYTES_PER_PROBE;
         let mut first_failure_at = None;
         let mut backoff = FIRST_RETRY_DELAY;
         let mut remaining_count = self.retry_count;
         loop {
             let copy = request.try_clone().expect("request bodies are in memory");
-            let Failure { error, retry_after } = match self.send_once(copy, payload.clone()).await {
+            let Failure { error, retry_after } = match self.send_once(copy, payload.clone(), probe_count).await {
                 Ok(response) => return Ok(response),
                 Err(failure) => failure,
             };
@@ -64,11 +77,15 @@ impl Transport {
         }
     }
 
-    async fn send_once(&self, mut request: Request, payload: Option<Bytes>) -> Result<(StatusCode, Bytes), Failure> {
+    async fn send_once(
+        &self,
+        mut request: Request,
+        payload: Option<Bytes>,
+        probe_count: usize,
+    ) -> Result<(StatusCode, Bytes), Failure> {
         let progress = Arc::new(Notify::new());
         let mut probe = request.try_clone().expect("request bodies are in memory");
         *probe.method_mut() = Method::OPTIONS;
-        let probe_count = payload.as_ref().map_or(0, |payload| payload.len().min(MAX_BUFFERED_BYTES) / BYTES_PER_PROBE);
         if let Some(payload) = payload {
             request.headers_mut().insert(CONTENT_LENGTH, payload.len().into());
             *request.body_mut() = Some(stream_payload(payload, progress.clone()));
@@ -88,7 +105,8 @@ impl Transport {
     }
 
     /// Waits for one timeout, and for up to `probe_count` more while the node responds to `probe` with a status below 500. Socket
-    /// buffers hide the progress of an upload, and a node that responds would itself end an upload that has stalled.
+    /// buffers hide the progress of an upload, and a station hides that of its read from the object store. A node that responds
+    /// would itself end either once it has stalled.
     async fn wait_for_timeout(&self, probe: &Request, probe_count: usize) {
         let half = self.timeout / 2;
         for _ in 0..probe_count {

@@ -11,6 +11,7 @@ use rusqlite::named_params;
 
 use crate::error::Result;
 use crate::index::LOG_FILE;
+use crate::index::headers::find_header_envelope;
 use crate::index::row::{PayloadRow, select_rows};
 use crate::index::summaries::{WINDOW_ARRIVAL_COUNT, build_window_condition, skip_windows};
 use crate::store::Store;
@@ -51,6 +52,8 @@ pub struct ListingPage {
     /// Continues after this page. That of the last page later yields new arrivals.
     pub next_cursor: u64,
     pub has_more: bool,
+    /// The page leaves out a sole copy whose header the disk cannot read, and which may match.
+    pub is_partial: bool,
 }
 
 impl Store {
@@ -89,10 +92,24 @@ impl Store {
                 if page.envelopes.len() == limit {
                     return Ok(ListingPage { next_cursor: row.arrival as u64 - 1, has_more: true, ..page });
                 }
-                page.envelopes.extend(self.read_row_envelope(&row)?);
+                match self.read_row_envelope(&row) {
+                    Err(error) if error.is_unreadable_record() => {
+                        let envelope = self.read_copied_envelope(&row)?;
+                        page.is_partial |= envelope.is_none();
+                        page.envelopes.extend(envelope);
+                    }
+                    result => page.envelopes.extend(result?),
+                }
             }
             page.next_cursor = window_end as u64;
         }
+    }
+
+    /// Returns the envelope of `row` from the table of headers, if that has it.
+    fn read_copied_envelope(&self, row: &PayloadRow) -> Result<Option<Envelope>> {
+        let bytes = self.read_index(|connection| find_header_envelope(connection, row.location.alias))?;
+        let envelope = bytes.and_then(|bytes| Envelope::parse(bytes.into()).ok());
+        Ok(envelope.filter(|envelope| envelope.id().to_prefix() == row.id_prefix))
     }
 
     /// Returns the next matches after `cursor`, and the last arrival number examined; `None` at the end of the index.

@@ -221,7 +221,7 @@ class Page(ObservationCollection[Header]):
     resume_cursor: str
     """Lists what arrives after this page, also when it is the last."""
     partial: bool = False
-    """The station is catching up, so it may lack any observation."""
+    """The station is catching up, or the node cannot read a header, so observations may be missing."""
     missing_count: int = 0
     """The observations that the station knows to exist and lacks, whatever the filters."""
 

@@ -1,11 +1,13 @@
 //! Manifests that are damaged, names that are refused, and reads that share a slow link.
 
-use std::sync::Arc;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
+use std::sync::{Arc, Barrier};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cairn_archive::{Bucket, Location, ManifestFile, read_newest_manifest};
+use cairn_archive::{Bucket, Credentials, Location, ManifestFile, read_newest_manifest};
 
 use crate::faulty_objects::FaultyObjects;
 use crate::fixture::*;
@@ -65,6 +67,40 @@ fn read_that_stalls_times_out() {
     bucket.create_object("stalled", vec![0; 100].into()).unwrap();
     *objects.part_duration.lock() = Some(Duration::from_secs(3600));
     assert_eq!(bucket.read_range("stalled", 0..100).unwrap_err().to_string(), "a request took longer than 15s");
+}
+
+/// The server stands for a firewall that has forgotten each connection by its second request.
+#[test]
+fn request_after_a_pause_uses_none_of_the_idle_connections() {
+    const CONNECTION_COUNT: usize = 8;
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = Some(format!("http://{}", listener.local_addr().unwrap()).parse().unwrap());
+    thread::spawn(move || {
+        let barrier = Arc::new(Barrier::new(CONNECTION_COUNT));
+        for (index, stream) in listener.incoming().enumerate() {
+            let (mut stream, barrier) = (stream.unwrap(), barrier.clone());
+            thread::spawn(move || {
+                BufReader::new(&stream).lines().map_while(std::io::Result::ok).find(String::is_empty);
+                if index < CONNECTION_COUNT {
+                    barrier.wait();
+                }
+                let headers = "Content-Length: 7\r\nETag: \"a\"\r\nLast-Modified: Thu, 01 Jan 2026 00:00:00 GMT";
+                stream.write_all(format!("HTTP/1.1 200 OK\r\n{headers}\r\n\r\n").as_bytes())?;
+                stream.read(&mut [0])
+            });
+        }
+    });
+    let credentials =
+        Credentials { access_key_id: "test-id".into(), secret_access_key: "test-key".into(), session_token: None };
+    let (bucket, region) = ("north".into(), "us-east-1".into());
+    let bucket = Bucket::open(Location::S3 { bucket, endpoint, region, credentials }).unwrap();
+    thread::scope(|scope| {
+        for _ in 0..CONNECTION_COUNT {
+            scope.spawn(|| assert_eq!(bucket.read_size("object"), Ok(7)));
+        }
+    });
+    thread::sleep(Duration::from_secs(11));
+    assert_eq!(bucket.read_size("object"), Ok(7));
 }
 
 /// Plans one pack for each sample.

@@ -202,7 +202,7 @@ pub struct ListParameters {
     pub cursor: Option<String>,
     /// The page size, from 1 to 10,000. Default 1,000.
     pub limit: Option<usize>,
-    /// Whether a station that is catching up lists what it holds, in place of answering with status 503.
+    /// Whether a node that is catching up, or cannot read a header, lists what it can, in place of answering with status 503.
     pub partial: Option<bool>,
 }
 
@@ -221,7 +221,7 @@ pub struct Page {
     pub next_cursor: Option<String>,
     /// Lists what arrives after this page, also when it is the last.
     pub resume_cursor: String,
-    /// The station is catching up, so it may lack any observation. Only a request with `partial` gets such a page.
+    /// The station is catching up, or the node cannot read a header, so observations may be missing. Only a request with `partial` gets such a page.
     #[serde(default)]
     pub partial: bool,
     /// The observations that the station knows to exist and lacks, whatever the filters. `resume_cursor` lists them once

@@ -7,6 +7,7 @@ use cairn_model::Timestamp;
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::{Fleet, Role};
 use cairn_model::grid::Position;
+use cairn_store::ListingPage;
 
 use super::problem::{ApiError, ApiResult};
 use crate::{NodeHandle, Snapshot};
@@ -50,6 +51,16 @@ pub fn refuse_partial_listing(is_partial: bool) -> ApiResult<()> {
     if is_partial {
         let detail = "this station is catching up, so its listing could be incomplete; ask another station, or list \
                       what it holds with GET /v1/observations?partial=true or cairn export --partial";
+        return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, detail));
+    }
+    Ok(())
+}
+
+/// Refuses a page that leaves out an observation whose header the disk cannot read.
+pub fn check_page_readable(page: &ListingPage) -> ApiResult<()> {
+    if page.is_partial {
+        let detail = "the disk cannot read the header of an unsaved observation, so this listing could be incomplete; \
+                      list the others with GET /v1/observations?partial=true or cairn export --partial";
         return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, detail));
     }
     Ok(())

@@ -41,12 +41,14 @@ pub fn list_area(
     filter.bounds.get_or_insert_with(|| compute_search_bounds(area, fleet.model.resolution));
     let query_area = QueryArea::from_area(area, fleet.model.resolution);
     let mut matcher = Matcher::new(&query_area);
+    let mut is_partial = false;
     loop {
         let mut page = store.list_observations(&filter, cursor, limit)?;
+        is_partial |= page.is_partial;
         page.envelopes
             .retain(|envelope| matcher.match_footprint(envelope.header().metadata.get_footprint(), None).is_some());
         if !page.envelopes.is_empty() || !page.has_more {
-            return Ok(page);
+            return Ok(ListingPage { is_partial, ..page });
         }
         cursor = page.next_cursor;
     }

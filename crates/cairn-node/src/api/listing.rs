@@ -8,8 +8,8 @@ use cairn_store::{ListingFilter, Store};
 
 use super::Api;
 use super::archive::{
-    CatchUpCheck, DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE, check_caught_up, convert_bbox, is_page_partial, is_retracted,
-    parse_interval, parse_numbers, parse_parameter, refuse_partial_listing,
+    CatchUpCheck, DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE, check_caught_up, check_page_readable, convert_bbox,
+    is_page_partial, is_retracted, parse_interval, parse_numbers, parse_parameter, refuse_partial_listing,
 };
 use super::area_filter::list_area;
 use super::convert::{build_feature, list_successor_ids};
@@ -54,6 +54,9 @@ pub async fn list_observations(api: Api, Parameters(parameters): Parameters<List
             Some(name) => list_area(store, &snapshot.fleet, name, filter, cursor, limit)?,
             None => store.list_observations(&filter, cursor, limit)?,
         };
+        if parameters.partial != Some(true) {
+            check_page_readable(&page)?;
+        }
         if let Some(name) = &shared_source {
             page.envelopes.retain(|envelope| envelope.header().metadata.source == *name);
         }
@@ -69,7 +72,7 @@ pub async fn list_observations(api: Api, Parameters(parameters): Parameters<List
             superseded_by: successors.map(|(id, successor_ids)| (id.to_string(), successor_ids)).collect(),
             next_cursor: page.has_more.then(|| resume_cursor.clone()),
             resume_cursor,
-            partial: snapshot.is_catching_up,
+            partial: snapshot.is_catching_up || page.is_partial,
             missing_count,
         })
     };

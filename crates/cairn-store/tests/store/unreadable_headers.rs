@@ -66,3 +66,20 @@ fn a_payload_that_a_scan_removes_is_counted_when_the_scan_returns() {
     store.acknowledge_quarantine();
     assert_eq!(store.count_acknowledged_quarantines(), 1);
 }
+
+#[test]
+fn a_listing_takes_an_unreadable_header_from_the_table_or_is_partial() {
+    let (mut disk, samples) = (Disk::new(ROBOT), [create_long_sample(0), create_long_sample(1), Sample::new(2, 900)]);
+    let is_failing = add_read_switch(&mut disk);
+    let store = disk.open_store();
+    samples.iter().for_each(|sample| drop(put_sample(&store, sample).unwrap()));
+    receive_envelopes(&store, [samples[0].envelope.as_bytes().as_ref()]);
+    let list_sequences = |limit| {
+        let page = store.list_observations(&Default::default(), 0, limit).unwrap();
+        (Vec::from_iter(page.envelopes.iter().map(|envelope| envelope.alias().sequence)), page.is_partial)
+    };
+    is_failing.store(true, Ordering::SeqCst);
+    assert_eq!([list_sequences(1), list_sequences(9)], [(vec![0], false), (vec![0, 2], true)]);
+    is_failing.store(false, Ordering::SeqCst);
+    assert_eq!(list_sequences(9), (vec![0, 1, 2], false));
+}

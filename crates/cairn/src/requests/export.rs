@@ -14,7 +14,6 @@ use serde::Serialize;
 use tempfile::NamedTempFile;
 
 use super::arguments::TimeArgument;
-use super::download_queue::DownloadQueue;
 use crate::connection::Connection;
 use crate::output::{sync_directory, sync_stdout};
 use crate::signals::run_until_signal;
@@ -56,7 +55,7 @@ pub struct Arguments {
     /// Export only what has arrived since the export from the same node that printed this cursor
     #[arg(long)]
     cursor: Option<String>,
-    /// Export what a station holds even while it is catching up, and may lack observations
+    /// Export what a node can list even while it is catching up or cannot read a header, and may lack observations
     #[arg(long)]
     partial: bool,
     #[command(flatten)]
@@ -134,7 +133,8 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     let Summary { row_count, missing_payload_count, resume_cursor, is_partial, missing_count } = summary;
     if is_partial {
         eprintln!(
-            "warning: the export is partial: the station is catching up, and lacks at least {missing_count} observations"
+            "warning: the export is partial: the node is catching up or cannot read a header, and lacks at least \
+             {missing_count} observations of other stations"
         );
     } else if missing_count > 0 {
         eprintln!("{missing_count} observations at other stations have not yet reached this one.");
@@ -142,7 +142,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     eprintln!("Exported {row_count} observations. To export later arrivals, pass --cursor {resume_cursor}");
     ensure!(
         missing_payload_count == 0,
-        "the node no longer holds {missing_payload_count} of the payloads, whose rows have no payload_path"
+        "the node no longer holds or cannot read {missing_payload_count} of the payloads, whose rows have no payload_path"
     );
     Ok(())
 }
@@ -192,7 +192,6 @@ async fn export_observations(
         tokio::spawn(async move { client.list_observations(&parameters).await })
     };
     let (mut summary, mut request) = (Summary::default(), Some(request_page(parameters.cursor.clone())));
-    let downloads = DownloadQueue::default();
     let mut buffer = Vec::from(if format == Format::Csv { CSV_HEADER } else { "" });
     #[cfg(feature = "archive")]
     let mut parquet = super::export_parquet::ParquetEncoder::new()?;
@@ -202,7 +201,7 @@ async fn export_observations(
         summary.resume_cursor.clone_from(&page.resume_cursor);
         summary.is_partial |= page.partial;
         summary.missing_count = page.missing_count;
-        let rows = build_rows(client, &downloads, page, arguments.payload_directory.as_deref(), &bar).await?;
+        let rows = build_rows(client, page, arguments.payload_directory.as_deref(), &bar).await?;
         summary.row_count += rows.len();
         if arguments.payload_directory.is_some() {
             summary.missing_payload_count += rows.iter().filter(|row| row.properties.payload_path.is_none()).count();
@@ -264,7 +263,6 @@ async fn create_progress_bar(client: &Client, parameters: &ListParameters) -> Re
 
 async fn build_rows(
     client: &Client,
-    downloads: &DownloadQueue,
     page: Page,
     payload_directory: Option<&Path>,
     bar: &ProgressBar,
@@ -272,7 +270,7 @@ async fn build_rows(
     let Page { features, retracted_ids, superseded_by, .. } = page;
     let build_row = async |Feature { r#type, id, geometry, properties: header }| {
         let payload_path = match payload_directory {
-            Some(directory) => download_payload(client, downloads, &header, directory).await?,
+            Some(directory) => download_payload(client, &header, directory).await?,
             None => None,
         };
         bar.inc(1);
@@ -283,13 +281,9 @@ async fn build_rows(
     futures_util::stream::iter(features).map(&build_row).buffered(CONCURRENT_DOWNLOAD_COUNT).try_collect().await
 }
 
-/// Returns the path below `directory`, or `None` if the node has evicted or quarantined the payload since listing it.
-async fn download_payload(
-    client: &Client,
-    downloads: &DownloadQueue,
-    header: &Header,
-    directory: &Path,
-) -> Result<Option<String>> {
+/// Returns the path below `directory`, or `None` if the node has evicted or quarantined the payload since listing it,
+/// or its disk cannot read it.
+async fn download_payload(client: &Client, header: &Header, directory: &Path) -> Result<Option<String>> {
     // Parsing keeps a faulty node from choosing the path.
     let id = header.id.parse::<cairn_model::observation::ObservationId>()?.to_string();
     let relative_path = format!("{}/{id}", &id[..2]);
@@ -299,8 +293,12 @@ async fn download_payload(
         tokio::fs::File::open(&path).await?.sync_all().await?;
         return Ok(Some(relative_path));
     }
-    let payload = match downloads.get_payload(client, header).await {
+    let payload = match client.get_payload(header).await {
         Err(error) if error.get_status() == Some(404) => return Ok(None),
+        Err(error) if error.get_status() == Some(500) => {
+            eprintln!("warning: cannot download payload {id}: {error}");
+            return Ok(None);
+        }
         result => result?,
     };
     let write_payload = move || {

@@ -18,7 +18,6 @@ use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::sync::mpsc;
 
-use super::download_queue::DownloadQueue;
 use super::import_sources::find_data_directories;
 use crate::connection::{Connection, read_file};
 use crate::signals::run_until_signal;
@@ -200,22 +199,28 @@ fn send_finding(sender: &FindingSender, finding: Finding) -> Result<()> {
 }
 
 fn read_data_directory(directory: &Path, extracted: &mut AliasSet, sender: &FindingSender) -> Result<()> {
-    let mut result = Ok(());
+    let (mut result, mut whole, mut damaged) = (Ok(()), AliasSet::new(), Vec::new());
     Extraction::new(directory).visit_records(|record| {
         let finding = match record {
             Extracted::Whole { envelope, payload } => {
                 extracted.insert(envelope.alias());
+                whole.insert(envelope.alias());
                 Finding::Observation { envelope: envelope.into(), payload }
             }
             Extracted::Damaged(envelope) => {
                 extracted.insert(envelope.alias());
-                Finding::Damage(format!("id {} in {} is incomplete or damaged", envelope.id(), directory.display()))
+                damaged.push((envelope.alias(), envelope.id()));
+                return true;
             }
             Extracted::Unidentified(cause) => Finding::Damage(format!("in {}, {cause}", directory.display())),
         };
         result = send_finding(sender, finding);
         result.is_ok()
     })?;
+    // The remainder of a truncated record stays in its segment after the node has fetched the payload again.
+    for (_, id) in damaged.into_iter().filter(|(alias, _)| !whole.contains(*alias)) {
+        send_finding(sender, Finding::Damage(format!("id {id} in {} is incomplete or damaged", directory.display())))?;
+    }
     result
 }
 
@@ -271,16 +276,15 @@ async fn import_findings<T: Send + 'static>(
     let reader = std::thread::spawn(move || read_findings(&sender));
     let style = ProgressStyle::with_template("{spinner} {human_pos} observations in {elapsed}")?;
     let bar = ProgressBar::new_spinner().with_style(style).with_finish(ProgressFinish::AndClear);
-    let downloads = DownloadQueue::default();
     let import_finding = async |finding| match finding {
-        Finding::Observation { envelope, payload } => import_observation(client, &downloads, *envelope, payload).await,
+        Finding::Observation { envelope, payload } => import_observation(client, *envelope, payload).await,
         Finding::Damage(problem) => Ok(Outcome::Skipped(problem)),
         Finding::Manifest { records, _completion } => match client.publish_records(records).await {
             // Status 409: the station's manifest is newer.
             Err(error) if error.get_status() != Some(409) => Ok(Outcome::Skipped(format!("the manifest: {error}"))),
             _ => Ok(Outcome::ManifestOffered),
         },
-        Finding::Absent(ListedPayload { id: Some(id), .. }) if is_held(client, &downloads, &id.to_string()).await? => {
+        Finding::Absent(ListedPayload { id: Some(id), .. }) if is_held(client, &id.to_string()).await? => {
             Ok(Outcome::AlreadyHeld)
         }
         Finding::Absent(ListedPayload { is_packed: true, .. }) => Ok(Outcome::OnlyInArchive),
@@ -308,21 +312,16 @@ async fn import_findings<T: Send + 'static>(
 }
 
 /// Returns whether the station serves the payload. Its index alone may list a copy that is damaged or gone.
-async fn is_held(client: &Client, downloads: &DownloadQueue, id: &str) -> Result<bool> {
-    match async { downloads.get_payload(client, &client.get_observation(id).await?.header).await }.await {
+async fn is_held(client: &Client, id: &str) -> Result<bool> {
+    match async { client.get_payload(&client.get_observation(id).await?.header).await }.await {
         Err(error) if error.get_status() == Some(404) => Ok(false),
         result => Ok(result.map(|_| true)?),
     }
 }
 
-async fn import_observation(
-    client: &Client,
-    downloads: &DownloadQueue,
-    envelope: Envelope,
-    payload: Bytes,
-) -> Result<Outcome> {
+async fn import_observation(client: &Client, envelope: Envelope, payload: Bytes) -> Result<Outcome> {
     let id = envelope.id().to_string();
-    if is_held(client, downloads, &id).await? {
+    if is_held(client, &id).await? {
         return Ok(Outcome::AlreadyHeld);
     }
     let (range, hashes) = (0..payload.len() as u32, ChunkHashes::for_payload(&payload));

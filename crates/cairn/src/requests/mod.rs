@@ -2,7 +2,6 @@
 
 pub mod archive;
 mod arguments;
-mod download_queue;
 pub mod explain;
 pub mod export;
 #[cfg(feature = "archive")]

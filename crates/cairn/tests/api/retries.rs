@@ -162,3 +162,26 @@ async fn buffered_upload_may_take_longer_than_the_timeout_while_the_node_respond
     });
     client.put_observation(&build_parameters("scan", 0), "text/plain", vec![0; SIZE_BYTES]).await.unwrap();
 }
+
+/// The relay stands for a station that reads a payload from a slow object store before it responds.
+#[tokio::test]
+async fn download_may_start_later_than_the_timeout_while_the_node_responds() {
+    let node = TestNode::start_robot();
+    let (writer, payload) = (node.build_client(Scope::Write), vec![7; 3_000_000]);
+    let id = writer.put_observation(&build_parameters("scan", 0), "text/plain", payload.clone()).await.unwrap().id;
+    let header = writer.get_observation(&id).await.unwrap().header;
+    let timeout = Duration::from_secs(4);
+    let options = ClientOptions { retry_count: 0, timeout, ..ClientOptions::default() };
+    let (socket, client) = reserve_address(node.get_token(Scope::Read), options);
+    let (listener, node_address) = (socket.listen(4).unwrap(), node.address);
+    tokio::spawn(async move {
+        for delay in std::iter::once(timeout * 3 / 2).chain(std::iter::repeat(Duration::ZERO)) {
+            let (mut downstream, _) = listener.accept().await.unwrap();
+            tokio::spawn(async move {
+                tokio::time::sleep(delay).await;
+                tokio::io::copy_bidirectional(&mut downstream, &mut TcpStream::connect(node_address).await?).await
+            });
+        }
+    });
+    assert!(client.get_payload(&header).await.unwrap() == payload);
+}

@@ -17,8 +17,8 @@ use super::item::{Item, build_item};
 use super::{GEOJSON, JSON, Link, Origin, format_collection_path};
 use crate::api::Api;
 use crate::api::archive::{
-    CatchUpCheck, DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE, check_caught_up, convert_bbox, is_page_partial, parse_numbers,
-    parse_parameter, refuse_partial_listing,
+    CatchUpCheck, DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE, check_caught_up, check_page_readable, convert_bbox,
+    is_page_partial, parse_numbers, parse_parameter, refuse_partial_listing,
 };
 use crate::api::cursor::{format_listing_cursor, resolve_cursor};
 use crate::api::extract::{JsonBody, Parameters, Segment};
@@ -241,6 +241,7 @@ impl Selection {
                 true => store.list_observations(&self.filter, cursor, limit)?,
                 false => self.read_ids(store, cursor, limit)?,
             };
+            check_page_readable(&page)?;
             page.envelopes.retain(|envelope| self.intersects_position(envelope));
             if !(page.envelopes.is_empty() && page.has_more) {
                 return Ok(page);
@@ -256,6 +257,6 @@ impl Selection {
             envelopes.extend(copies.find(|envelope| self.filter.matches_envelope(envelope)));
         }
         let next_cursor = cursor.saturating_add(limit as u64);
-        Ok(ListingPage { envelopes, next_cursor, has_more: next_cursor < self.ids.len() as u64 })
+        Ok(ListingPage { envelopes, next_cursor, has_more: next_cursor < self.ids.len() as u64, is_partial: false })
     }
 }
