@@ -1,7 +1,6 @@
 //! Passing media errors in each read of the old index during a rebuild. This replaces SQLite's `pread` for the whole
 //! process, so it is a test program of its own.
 
-#[allow(dead_code, reason = "this program uses only a part of it")]
 #[path = "store/support.rs"]
 mod support;
 
