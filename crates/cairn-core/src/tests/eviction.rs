@@ -223,6 +223,27 @@ fn full_robot_declines_what_it_evicted_until_its_intents_change() {
 }
 
 #[test]
+fn robot_declines_a_large_evicted_payload_although_its_eviction_has_left_free_space() {
+    let mut robot = create_small_node(ROBOT, SATELLITE);
+    robot.pass_event(Event::IntentDeclared { request: 0, intent: create_intent("next") });
+    // Three fit, and leave a seventh of the capacity free.
+    let size_bytes = SIZE_BYTES * 57 / 10;
+    let mut offer_delivery = |sequence: &u32| {
+        let mut item = create_item(*sequence);
+        let fields = std::sync::Arc::make_mut(&mut item);
+        (fields.alias.stream, fields.size_bytes) = (cairn_model::alias::StreamId::new(SECOND_ROBOT, 1), size_bytes);
+        let entry = OfferEntry::new(item.alias, size_bytes, &(0..size_bytes), TransferClass::Delivery);
+        let is_granted = pass_offer(&mut robot, SATELLITE, entry).statuses().eq([OfferStatus::Granted]);
+        if is_granted {
+            let (range, class) = (0..size_bytes, StorageClass::Cache);
+            robot.pass_event(Event::Stored { item, range, is_complete: true, class, sender: Some(SATELLITE) });
+        }
+        is_granted
+    };
+    assert_eq!([0, 1].map(|_| (0..5).filter(&mut offer_delivery).count()), [5, 0]);
+}
+
+#[test]
 fn full_carrier_takes_again_what_it_has_evicted() {
     let mut robot = configure_small_node(Harness::new(SECOND_ROBOT).config, ROBOT);
     robot.pass_event(Event::IntentDeclared { request: 0, intent: create_intent("next") });
