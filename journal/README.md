@@ -355,6 +355,9 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [An unreadable scan hid a robot's own hazards](unreadable-scan-hides-own-hazards.md)
 - [A passing read error left a false loss in the status](unreadable-zeros-stay-listed-as-lost.md)
 - [A peer whose writes failed kept every put from all other links](unwritable-peer-blocks-uploads.md)
+- [An open link waited for uploads that another peer had failed to store](open-link-waits-for-unstored-upload.md)
+- [A robot without an address linked late on a pass with a high unpublished loss](robot-without-address-hears-no-loss.md)
+- [A full robot downloaded the same large payloads in every pass](full-robot-repeats-large-downloads.md)
 - [A station that could not write a payload presented its archive as whole](unwritten-payload-is-not-missing.md)
 - [An upload delayed the first download of a slow pass](upload-buries-first-reply.md)
 - [A full station or a degraded link kept satellites from relaying](useless-link-blocks-relaying.md)

@@ -74,6 +74,10 @@ impl PeerDirectory {
             && !matches!(self.find_hint(peer, PathKind::Primary), PlanHint::Scheduled(_))
     }
 
+    pub fn has_own_address(&self) -> bool {
+        self.addresses.contains_key(&self.handle.id)
+    }
+
     pub fn iter_addressed_peers(&self) -> impl Iterator<Item = NodeId> {
         self.addresses.keys().copied().filter(|peer| *peer != self.handle.id)
     }

@@ -204,3 +204,28 @@ async fn nodes_link_by_host_name_and_across_address_families() {
         wait_for_payload(&satellite, put_observation(robot.handle(), 1, 100_000).await.unwrap().id).await;
     }
 }
+
+/// Its peer's answers are its only evidence of loss. Sweeps and probes alone send at most three beacons per dial.
+#[tokio::test]
+async fn robot_without_an_address_sends_a_beacon_a_second_while_it_dials() {
+    let mut network = Network::create(&NODES[..4], &[build_contact(ROBOT, SATELLITE, 1..DAY_S)], 2.0);
+    let silent = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    network.remove_address(ROBOT);
+    network.edit_config(ROBOT, |config| {
+        let peers = &mut config.emulation.as_mut().unwrap().peers;
+        peers.insert(crate::network::get_name(SATELLITE), silent.local_addr().unwrap());
+    });
+    let _robot = network.start_node(ROBOT);
+    network.start_clock(&[]);
+    let (mut dial_id, mut beacon_count, mut datagram) = (None, 0, [0; 1500]);
+    let receive_beacons = async {
+        while beacon_count < 5 {
+            if silent.recv(&mut datagram).await.unwrap() < 1200 {
+                beacon_count += u32::from(dial_id.is_some());
+            } else if dial_id.replace(datagram[6..18].to_vec()) != dial_id {
+                beacon_count = 0;
+            }
+        }
+    };
+    tokio::time::timeout(crate::TIMEOUT, receive_beacons).await.expect("no dial had a beacon_count of 5");
+}

@@ -39,7 +39,21 @@ impl LinkManager {
             _ => real_now + self.probe_likely_peers(now),
         };
         self.search_timers = SearchTimers { sweep_at: Some(sweep_at), probe_at: Some(probe_at) };
-        sweep_at.min(probe_at)
+        self.solicit_beacons(now).into_iter().fold(sweep_at.min(probe_at), Instant::min)
+    }
+
+    /// A dialer takes its peer's beacons as evidence that failed dials were lost. A node without an address gets one only as
+    /// an answer, so it sends one a second during each unlinked contact. Returns when the next is due.
+    fn solicit_beacons(&mut self, now: Timestamp) -> Option<Instant> {
+        if self.directory.has_own_address() {
+            return None;
+        }
+        let (node, plan) = (self.handle.id, self.directory.snapshot.plan.clone());
+        let mut peers: Vec<_> = plan.iter_contacts(node, now, now).map(|contact| contact.get_peer(node)).collect();
+        peers.retain(|peer| !self.links.contains_key(peer));
+        let send_beacon =
+            |peer| self.send_limited_beacon(peer, BeaconKind::Presence, &self.directory.list_addresses(peer), None);
+        peers.into_iter().filter_map(send_beacon).min()
     }
 
     /// Sends a beacon to every satellite, station and planned peer. That includes those that should dial this node, because
