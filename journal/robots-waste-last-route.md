@@ -32,6 +32,16 @@ after a long outage it broke promise 4, and the saved share fell from 0.82 to 0.
   That node's state is the same as in a run without that loss, in which a full store must evict some copy that stations hold. A policy can only choose which.
   Without its allowance for overload, the checker also reports some of the losses in 109483 and 5000369 under rule A, which ignores capacity.
 
+**These losses stay open.** A tester, a model, checked both arguments against the scenarios' files and traces.
+
+- The bound is right, and excuses 5.9 MB of the 21.5 MB that 109483 loses. Robots hold 9.8 MB of saved observations at 4,125 s, and only 5.3 MB survive:
+  25 observations, 2.8 MB, are destroyed on robot-3 after contacts that could carry 13 MB.
+- The argument from missing news shows that no node broke the checker's rule. It does not show that no policy keeps more, since the choice of what to evict and send decides that.
+  In 5000369, caches evict 13 last copies, and 20 are destroyed at a station.
+
+The regressions assert neither, so two tests in `open_failures.rs` do, and are expected to fail: `wipes_of_every_node_lose_only_what_the_remaining_contacts_cannot_carry` and
+`observations_that_were_due_at_another_station_survive_the_wipes_of_every_station`.
+
 **Rule B stays open.** At run seeds 1 to 4, the 13 scenarios of `late-relays` are late in 37 of 52 runs, and 329626 in about one run of 15.
 `no-backbone` with generator seed 90417 has none late, both before these changes and after.
 The causes that remain are in those scenarios' traces:
@@ -51,5 +61,6 @@ The total of losses has not fallen. These rows include the other fixes that land
 | Runs | Lost, before and after | Refused captures | Recall |
 | --- | --- | --- | --- |
 | 991 scenarios of seeds 9400000 to 9402999, with all but one of that range's losses | 187, **206** (paired standard error 15) | 2,677, 2,688 | 0.4010, 0.4007 |
-| The 26 of them with losses, first 20 cycles, six run seeds; with the sparing on satellites | 1,125, 1,132 | 770, 843 | 0.2778, 0.2817 |
+| All 3,000 scenarios of that range | 188, **205** (15); 240 in 0.3.0 | 9,380, 9,399 | 0.4249, 0.4251 |
+| The 26 of the 991 with losses, first 20 cycles, six run seeds; with the sparing on satellites | 1,125, 1,132 | 770, 843 | 0.2778, 0.2817 |
 | 141123, run seeds 1 to 40 | 491, 419 | | |
