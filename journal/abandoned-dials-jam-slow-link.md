@@ -14,4 +14,4 @@ A failed dial also counted as evidence of loss, which shortened the next ones an
 **Test.** `abandoned_dials_do_not_jam_a_slow_link_for_good` timed out twice without the fix, and took 19 s twice with it. The first test then passed 200 of 200 runs, at a higher load.
 At 3.6 and 2.4 kbit/s, with speed 20, the link still stays jammed; that is the known issue of passes under 4.5 kbit/s.
 
-**Cost.** If one direction of a link has been dead for over 20 s while the other works, its return can take up to 13 s to be noticed, by the timers.
+**Cost.** If one direction of a link has been dead for over 20 s while the other works, its return can take up to 13 s to be noticed, by the timers. With a high loss it took [up to 68 s](long-dials-delay-lossy-pass.md).

@@ -20,3 +20,4 @@ Repeating the mask only when the number of the topic's publishers changed failed
 **Tests.** `test_the_mask_closes_for_a_subscriber_that_the_watchdog_discovers_late` and `test_the_mask_opens_again_after_the_watchdog_of_an_earlier_bridge` in `tests/test_ros.py`.
 
 **Cost.** After a kill, a watchdog without subscribers lives for 30 s, which can delay a service manager's restart. An unchanged mask is sent every 10 s.
+The fix caused two open bugs: [a kill after a hang](ros-busy-watchdog-misses-kill.md), and [a hang of the main thread alone](ros-hung-bridge-replaces-closed-mask.md).
