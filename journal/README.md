@@ -107,8 +107,8 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 
 Each says who found it, how it showed, its cause, its fix and its test.
 
-- [A watchdog that waits for a subscriber misses the next kill (open)](ros-busy-watchdog-misses-kill.md)
-- [A bridge whose main thread hangs replaces the watchdog's mask (open)](ros-hung-bridge-replaces-closed-mask.md)
+- [A watchdog that waits for a subscriber misses the next kill](ros-busy-watchdog-misses-kill.md)
+- [A bridge whose main thread hangs replaces the watchdog's mask](ros-hung-bridge-replaces-closed-mask.md)
 - [A restart ends the wait for newer packs (open)](restart-skips-unchecked-packs.md)
 - [Stations with new disks that link to each other refuse later robots (open)](linked-new-disks-refuse-all-robots.md)
 - [An import trusts an outdated index over zeroed segments (open)](import-trusts-outdated-index.md)

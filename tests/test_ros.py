@@ -138,11 +138,11 @@ def start_robot(fleet: Fleet, tmp_path: Path) -> Iterator[Callable[..., Robot]]:
         environment = ENVIRONMENT | {"CAIRN_TOKEN": token, "ROS_LOG_DIR": str(tmp_path)}
         return processes.enter_context(subprocess.Popen(arguments, env=environment, text=True, **options))
 
-    def start_processes(name: str, **changes: object) -> Robot:
+    def start_processes(name: str, launcher: tuple[str, str] = ("-m", "cairn_ros.bridge"), **changes: object) -> Robot:
         endpoint = fleet.get_endpoint(name)
         parameters = PARAMETERS | {"url": endpoint.url} | changes
         arguments = [argument for key, value in parameters.items() for argument in ("-p", f"{key}:={value}")]
-        bridge = start_process(ROS_PYTHON, "-m", "cairn_ros.bridge", "--ros-args", *arguments, token=endpoint.token)
+        bridge = start_process(ROS_PYTHON, *launcher, "--ros-args", *arguments, token=endpoint.token)
         processes.callback(bridge.terminate)
         # The peer ends when its standard input is closed.
         return Robot(
@@ -379,6 +379,46 @@ def test_the_mask_closes_for_a_subscriber_that_the_watchdog_discovers_late(start
         robot.bridge.kill()
         time.sleep(12)
     robot.wait_for_costs({(-150, 150): 100})
+
+
+def test_the_mask_stays_closed_while_only_the_main_thread_hangs(start_robot: Callable[..., Robot]) -> None:
+    # Python runs a signal handler in the main thread.
+    source = (
+        "import signal, time; from cairn_ros import bridge; "
+        "signal.signal(signal.SIGUSR1, lambda *_: time.sleep(20)); bridge.main()"
+    )
+    robot = start_robot("rover", ("-c", source), max_fix_age_s=60)
+    robot.send_request(fix=[DATUM_LAT, DATUM_LON])
+    robot.wait_for_costs({(-150, 150): 0})
+    robot.bridge.send_signal(signal.SIGUSR1)
+    deadline_s = time.monotonic() + 18
+    probes = [(-150, 150), (900_000, -900_000)]
+    robot.wait_for_costs(dict.fromkeys(probes, 100))
+    while (costs := robot.send_request(probes=probes)["probed_costs"]) and time.monotonic() < deadline_s:
+        assert costs == [100, 100]
+        time.sleep(0.1)
+    robot.wait_for_costs({(-150, 150): 0})
+
+
+def test_the_mask_closes_at_a_kill_after_a_hang_beside_an_unresponsive_subscriber(
+    start_robot: Callable[..., Robot],
+) -> None:
+    robot = start_robot("rover")
+    robot.send_request(fix=[DATUM_LAT, DATUM_LON])
+    robot.wait_for_costs({(-150, 150): 0})
+    command = [str(ROS_PYTHON), str(REPOSITORY / "tests/ros_peer.py"), "--ros-args", "-r", "gps/fix:=unused"]
+    with subprocess.Popen(command, env=ENVIRONMENT, text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as peer:
+        Robot(robot.bridge, peer).wait_for_costs({(-150, 150): 0})
+        with ExitStack() as peer_pause:
+            with pause_process(robot.bridge.pid):
+                # The watchdog discovers the second subscriber meanwhile.
+                time.sleep(3)
+                peer_pause.enter_context(pause_process(peer.pid))
+                robot.wait_for_costs({(-150, 150): 100})
+                time.sleep(1)
+            robot.wait_for_costs({(-150, 150): 0})
+            robot.bridge.kill()
+            robot.wait_for_costs({(-150, 150): 100})
 
 
 def test_the_mask_opens_again_after_the_watchdog_of_an_earlier_bridge(start_robot: Callable[..., Robot]) -> None:

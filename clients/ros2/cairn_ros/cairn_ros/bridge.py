@@ -158,6 +158,8 @@ class Bridge:
             self._path_failure = self._unreported_path_failure = f"the path was not stored: {error}"
 
     def _close_mask(self, failure: str) -> None:
+        if self._watchdog.is_heartbeat_overdue():
+            self._mask.close_all_ground()
         self._mask.close_mask(self.settings.unverified_cost)
         self._answer_result = ([failure], {})
 
@@ -169,7 +171,11 @@ class Bridge:
                 if not self._fixes.get_recent_fix():
                     failures = [OLD_FIX_FAILURE, *failures]
                     costs = np.maximum(costs, np.int8(self.settings.unverified_cost))
-                self._mask.publish_mask(mask.extent, costs)
+                if self._watchdog.is_heartbeat_overdue():
+                    # The main thread hangs, so the fix may be outdated, and the watchdog's mask must stay.
+                    self._mask.close_all_ground()
+                else:
+                    self._mask.publish_mask(mask.extent, costs)
                 self._answer_result = (failures, mask.values)
         except Exception as error:  # Every failure closes the mask.
             self._close_mask(f"the mask could not be drawn: {error!r}")

@@ -18,6 +18,7 @@ from .keepout import KEEPOUT_COST, WORLD_EXTENT, Extent
 MASK_QOS = QoSProfile(depth=1, reliability=ReliabilityPolicy.RELIABLE, durability=DurabilityPolicy.TRANSIENT_LOCAL)
 # Another publisher, such as the watchdog of an earlier bridge, may have replaced the mask.
 REPEAT_INTERVAL_S = 10
+WORLD_COSTS = np.full((WORLD_EXTENT.row_count, WORLD_EXTENT.column_count), KEEPOUT_COST, dtype=np.int8)
 
 
 class MaskPublisher:
@@ -29,7 +30,7 @@ class MaskPublisher:
         self.publisher = node.create_publisher(OccupancyGrid, topic, MASK_QOS)
         self._lock = threading.RLock()
         self._extent = WORLD_EXTENT
-        self._costs = np.full((WORLD_EXTENT.row_count, WORLD_EXTENT.column_count), KEEPOUT_COST, dtype=np.int8)
+        self._costs = WORLD_COSTS
         self._repeat_at_s = -math.inf
         self._is_stopped = False
 
@@ -55,6 +56,9 @@ class MaskPublisher:
         """Raise each cell of the last mask to `min_cost`. Nav2's filter would read the value for unknown as clear."""
         with self._lock:
             self.publish_mask(self._extent, np.maximum(self._costs, min_cost).astype(np.int8))
+
+    def close_all_ground(self) -> None:
+        self.publish_mask(WORLD_EXTENT, WORLD_COSTS)
 
     def invalidate_mask(self) -> None:
         """Make the next call publish, because another process has published a mask."""

@@ -1,7 +1,7 @@
 """A process that closes the keepout mask if the bridge is killed or hangs.
 
-The bridge writes heartbeats to its standard input, each one byte with the number of the mask's subscribers. When they
-end, it closes all ground, waits until that many subscribers have the mask, and exits.
+The bridge writes heartbeats to its standard input, each one byte with the number of the mask's subscribers. While they
+are overdue, it closes all ground. Once the bridge has ended, it waits until that many subscribers have that mask.
 """
 
 import contextlib
@@ -21,6 +21,8 @@ from .mask_publisher import MaskPublisher
 
 HEARTBEAT_INTERVAL_S = 0.5
 HEARTBEAT_TIMEOUT_S = 5
+# The bridge assumes a closed mask a little earlier than the watchdog publishes one.
+HEARTBEAT_OVERDUE_S = HEARTBEAT_TIMEOUT_S - HEARTBEAT_INTERVAL_S
 # The middleware has by then dropped a subscriber that has died.
 DISCOVERY_TIMEOUT_S = 30
 DELIVERY_TIMEOUT_S = 30
@@ -32,7 +34,7 @@ class Watchdog:
     def __init__(self, topic: str, frame_name: str) -> None:
         self._command = [sys.executable, "-m", __name__, topic, frame_name]
         self._process = self._start_process()
-        self._sent_at_s = 0.0
+        self._sent_at_s = time.monotonic()
         self._sent_count = 0
 
     def _start_process(self) -> "subprocess.Popen[bytes]":
@@ -42,10 +44,15 @@ class Watchdog:
         os.set_blocking(process.stdin.fileno(), False)
         return process
 
+    def is_heartbeat_overdue(self) -> bool:
+        """Any thread may call it."""
+        return time.monotonic() - self._sent_at_s > HEARTBEAT_OVERDUE_S
+
     def send_heartbeat(self, subscriber_count: int) -> bool:
-        """Return whether the process had exited, perhaps after publishing its mask, and was started again."""
+        """Return whether the process may have published its mask since the last heartbeat."""
         if subscriber_count == self._sent_count and time.monotonic() - self._sent_at_s < HEARTBEAT_INTERVAL_S:
             return False
+        was_overdue = self.is_heartbeat_overdue()
         self._sent_at_s, self._sent_count = time.monotonic(), subscriber_count
         if has_exited := self._process.poll() is not None:
             self.stop_process()
@@ -53,7 +60,7 @@ class Watchdog:
         assert self._process.stdin
         with contextlib.suppress(BrokenPipeError):
             self._process.stdin.write(bytes([min(subscriber_count, 255)]))
-        return has_exited
+        return has_exited or was_overdue
 
     def stop_process(self) -> None:
         """End it without a mask."""
@@ -70,11 +77,19 @@ def main() -> None:
     node = Node(f"cairn_watchdog_{os.getpid()}", start_parameter_services=False)
     mask = MaskPublisher(node, topic, frame_name)
     subscriber_count = 1
-    while select.select([sys.stdin], [], [], HEARTBEAT_TIMEOUT_S)[0] and (beats := os.read(sys.stdin.fileno(), 4096)):
-        # The bridge may have been killed before it could report its first subscriber.
-        subscriber_count = max(beats[-1], 1)
-    mask.close_mask(KEEPOUT_COST)
-    node.get_logger().error("the bridge has ended or hangs, so the keepout mask is closed")
+    while True:
+        if not select.select([sys.stdin], [], [], HEARTBEAT_TIMEOUT_S)[0]:
+            mask.invalidate_mask()
+            mask.close_all_ground()
+            node.get_logger().error("the bridge hangs, so the keepout mask is closed")
+        elif beats := os.read(sys.stdin.fileno(), 4096):
+            # The bridge may have been killed before it could report its first subscriber.
+            subscriber_count = max(beats[-1], 1)
+        else:
+            break
+    mask.invalidate_mask()
+    mask.close_all_ground()
+    node.get_logger().error("the bridge has ended, so the keepout mask is closed")
     deadline_s = time.monotonic() + DISCOVERY_TIMEOUT_S
     while mask.publisher.get_subscription_count() < subscriber_count and time.monotonic() < deadline_s:
         time.sleep(0.05)
