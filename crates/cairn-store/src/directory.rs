@@ -68,10 +68,10 @@ pub fn read_segment_count(directory: &Path) -> u64 {
 }
 
 /// Returns a lower bound of the footprint of the whole records in the segments. Release 0.3.0 recorded none.
-pub fn read_record_footprint_bytes(directory: &Path) -> u64 {
+pub fn read_record_footprint_bytes(directory: &Path) -> Option<u64> {
     let bytes = fs::read(directory.join(GENERATION_FILE)).unwrap_or_default();
     let [footprint, complement] = [16, 24].map(|offset| Some(u64::from_be_bytes(*bytes.get(offset..)?.first_chunk()?)));
-    footprint.filter(|footprint| complement == Some(!footprint)).unwrap_or(0)
+    footprint.filter(|footprint| complement == Some(!footprint))
 }
 
 /// The sizes of the file system that holds a directory.

@@ -7,14 +7,15 @@ use bytes::Bytes;
 use cairn_model::envelope::Envelope;
 use cairn_model::storage::{StorageClass, get_allocated_bytes};
 
-use crate::directory::{read_record_footprint_bytes, read_segment_count};
+use crate::directory::{read_generation, read_record_footprint_bytes, read_segment_count};
 use crate::error::{Result, ignore_not_found};
 use crate::identity::Identity;
 use crate::index::file::IndexFile;
+use crate::index_view::IndexView;
 use crate::payload_store::PayloadStore;
-use crate::quarantine::{Quarantine, QuarantineReader};
+use crate::quarantine::{CONTROL_RECORDS_FILE, MISSING_RECORDS_FILE, Quarantine, QuarantineReader};
 use crate::record::{RecordHead, Records};
-use crate::recovery::{is_zero, merge_ranges};
+use crate::recovery::{is_rebuild_unfinished, is_zero, merge_ranges};
 use crate::segments::{SEGMENT_BYTES, SEGMENT_DIRECTORY};
 
 const READ_BLOCK_BYTES: u64 = 64 << 10;
@@ -51,11 +52,14 @@ impl Extraction {
 
     /// Returns whether no node has run on the directory, as on the one that a new bundle has.
     pub fn is_unused(&self) -> Result<bool> {
-        Ok(!self.has_index()? && self.records.segments.find_end_address()? == 0)
+        Ok(IndexFile::without_checksums(&self.directory).is_empty()? && self.records.segments.find_end_address()? == 0)
     }
 
-    fn has_index(&self) -> Result<bool> {
-        Ok(!IndexFile::without_checksums(&self.directory).is_empty()?)
+    /// Returns whether the index is readable and has every synced commit, so that it lists each acknowledged record.
+    fn has_current_index(&self) -> Result<bool> {
+        let min_generation = read_generation(&self.directory).unwrap_or(1);
+        let generation = IndexView::open(&self.directory).ok().flatten().and_then(|index| index.read_generation().ok());
+        Ok(generation >= Some(min_generation) && !is_rebuild_unfinished(&self.directory)?)
     }
 
     /// Passes what it finds to `visit`, until that returns false.
@@ -72,7 +76,7 @@ impl Extraction {
         let mut addresses = 0..records.segments.find_end_address()?;
         let (mut claimed_end, mut unclaimed, mut found_bytes) = (0, Vec::new(), 0);
         // An index names a lost record, and tells it from the remains of an unfinished write.
-        let has_index = self.has_index()?;
+        let has_index = self.has_current_index()?;
         let find_unclaimed_bytes = |addresses| if has_index { Ok(None) } else { self.find_nonzero_block(addresses) };
         while let Some((_, prefix)) = records.scan_prefixes(addresses.clone(), |_, _| true, &mut unreadable)? {
             let (location, envelope) = (prefix.location, prefix.envelope);
@@ -108,13 +112,29 @@ impl Extraction {
                 missing.push(format!("the file of segment {segment} is missing or empty"));
             }
         }
-        // Zeros look like free space, and a truncated file like one that was never longer.
-        let missing_bytes = read_record_footprint_bytes(&self.directory).saturating_sub(found_bytes);
-        if !has_index && missing_bytes > 0 {
-            missing
-                .push(format!("the segments lack records of about {missing_bytes} bytes that the lost index listed"));
-        }
+        missing.extend(self.describe_unlisted_loss(has_index, found_bytes)?);
         Ok(unreadable.chain(unclaimed).chain(missing).map(Extracted::Unidentified).all(visit))
+    }
+
+    /// Returns why the segments, whose records have a footprint of `found_bytes`, may lack records that no index lists.
+    /// Zeros look like free space, and a truncated file like one that was never longer.
+    fn describe_unlisted_loss(&self, has_index: bool, found_bytes: u64) -> Result<Option<String>> {
+        let quarantine = Quarantine::new(&self.directory, 0);
+        Ok(match read_record_footprint_bytes(&self.directory) {
+            _ if quarantine.has_marker(MISSING_RECORDS_FILE)? => {
+                Some(format!("quarantine/{MISSING_RECORDS_FILE} says that the segments may lack records"))
+            }
+            Some(expected_bytes) if !has_index && expected_bytes > found_bytes => Some(format!(
+                "the segments lack records of about {} bytes that the lost index listed",
+                expected_bytes - found_bytes
+            )),
+            None if !has_index || quarantine.has_marker(CONTROL_RECORDS_FILE)? => Some(
+                "the segments may lack records: the index was lost or lacks commits, and `generation` does not have \
+                 their total size, which releases up to 0.3.0 did not write"
+                    .into(),
+            ),
+            _ => None,
+        })
     }
 
     fn find_nonzero_block(&self, mut addresses: Range<u64>) -> Result<Option<u64>> {

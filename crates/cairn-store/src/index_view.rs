@@ -98,6 +98,10 @@ impl IndexView {
         if has_archive { read_archive_state(&self.connection) } else { Ok(ArchiveState::default()) }
     }
 
+    pub(crate) fn read_generation(&self) -> Result<i64> {
+        Ok(self.connection.query_row("SELECT generation FROM state", [], |row| row.get(0))?)
+    }
+
     pub fn read_entries(&self) -> Result<Vec<(Bytes, Bytes)>> {
         read_entries(&self.connection)
     }

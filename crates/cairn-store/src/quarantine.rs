@@ -6,6 +6,7 @@
 //! | `STREAM-SEQUENCE` | The damaged record of that alias |
 //! | `unidentified-ADDRESS-RANDOM` | Bytes of a record whose head is destroyed |
 //! | `control-records-lost` | Nothing; an index rebuild could not read the node's control records |
+//! | `records-missing` | Nothing; the segments may lack records that only a lost index listed |
 
 mod reader;
 
@@ -25,7 +26,8 @@ use crate::index::damage::DamagedRange;
 use crate::segments::Segments;
 
 const UNIDENTIFIED_PREFIX: &str = "unidentified-";
-const CONTROL_RECORDS_FILE: &str = "control-records-lost";
+pub const CONTROL_RECORDS_FILE: &str = "control-records-lost";
+pub const MISSING_RECORDS_FILE: &str = "records-missing";
 const COPY_BLOCK_BYTES: u64 = 256 << 10;
 
 /// What the directory holds.
@@ -37,6 +39,7 @@ pub struct QuarantineSummary {
     /// The names of the files whose record could not be identified.
     pub unidentified_files: Vec<String>,
     pub are_control_records_lost: bool,
+    pub may_lack_records: bool,
 }
 
 pub struct Quarantine {
@@ -72,6 +75,7 @@ impl Quarantine {
                 summary.allocated_bytes += entry.metadata().map_or(0, |metadata| metadata.blocks() * 512);
                 summary.record_count += u64::from(parse_alias(&name).is_some());
                 summary.are_control_records_lost |= name == CONTROL_RECORDS_FILE;
+                summary.may_lack_records |= name == MISSING_RECORDS_FILE;
                 if name.starts_with(UNIDENTIFIED_PREFIX) {
                     summary.unidentified_files.push(name);
                 }
@@ -141,8 +145,17 @@ impl Quarantine {
         Ok(())
     }
 
-    pub fn mark_control_records_lost(&self) -> io::Result<()> {
+    pub fn write_marker(&self, name: &str) -> io::Result<()> {
         self.create_directory()?;
-        write_file_atomically(&self.path.join(CONTROL_RECORDS_FILE), &[])
+        write_file_atomically(&self.path.join(name), &[])
+    }
+
+    /// Unlike [`Self::read_summary`], it takes no error for an absence.
+    pub fn has_marker(&self, name: &str) -> io::Result<bool> {
+        self.path.join(name).try_exists()
+    }
+
+    pub fn mark_control_records_lost(&self) -> io::Result<()> {
+        self.write_marker(CONTROL_RECORDS_FILE)
     }
 }

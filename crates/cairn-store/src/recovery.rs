@@ -52,6 +52,7 @@ use crate::index::row::{PayloadRow, find_row, select_rows};
 use crate::index::streams::{read_changed_streams, read_live_alias_set, read_retired_item_count};
 use crate::index::write::{Durability, Index, IndexChange};
 use crate::packs::read_archive_state;
+use crate::quarantine::{CONTROL_RECORDS_FILE, MISSING_RECORDS_FILE};
 use crate::record::{Location, RecordHead, Records};
 use crate::retention::index_record;
 use crate::space::Allocator;
@@ -230,6 +231,12 @@ impl<'a> Recovery<'a> {
         if missing_count > 0 {
             tracing::error!(payload_count = missing_count, "the segments lack records that the index listed");
         }
+        // Releases up to 0.3.0 rebuilt a lost index without a bound to compare the records with.
+        if read_record_footprint_bytes(&self.config.directory).is_none()
+            && self.directory.quarantine.has_marker(CONTROL_RECORDS_FILE)?
+        {
+            self.directory.quarantine.write_marker(MISSING_RECORDS_FILE)?;
+        }
         let recovery_address = self.index.state.recovery_address;
         let recovered =
             if is_repair { self.reclaim_gaps(0, recovery_address) } else { self.reclaim_gaps(recovery_address, 0) };
@@ -244,12 +251,16 @@ impl<'a> Recovery<'a> {
         })?;
         self.empty_log_if_full()?;
         self.salvaged_custody = salvage.get_custody();
-        let expected_bytes = read_record_footprint_bytes(&self.config.directory);
+        let (directory, expected_bytes) = (self.directory, read_record_footprint_bytes(&self.config.directory));
         let recovered = self.reclaim_gaps(0, u64::MAX)?;
         // Zeros look like free space, and no row is left to tell how many records they have replaced.
-        let missing_bytes = expected_bytes.saturating_sub(recovered.index.state.footprint_bytes);
+        let missing_bytes = expected_bytes.unwrap_or(0).saturating_sub(recovered.state.held_allocated_bytes);
         if missing_bytes > 0 {
             tracing::error!(missing_bytes, "the segments lack records that the index listed");
+        }
+        // The opening goes on to overwrite the bound, which is the only other evidence.
+        if !salvage.is_complete && (missing_bytes > 0 || expected_bytes.is_none()) {
+            directory.quarantine.write_marker(MISSING_RECORDS_FILE)?;
         }
         Ok(Recovered { missing_count: salvage.missing_count.max((missing_bytes > 0).into()) as usize, ..recovered })
     }

@@ -63,6 +63,13 @@ impl DamageReport {
                     .into(),
             );
         }
+        if self.quarantine.may_lack_records {
+            warnings.push(
+                "the segments may lack observations that only a lost index listed; check the disk, restore any \
+                 segment that you can, then delete quarantine/records-missing"
+                    .into(),
+            );
+        }
         if self.retained_bytes > 0 {
             let retained_bytes = self.retained_bytes;
             warnings.push(format!(

@@ -110,6 +110,9 @@ pub struct Salvage {
     /// The payloads in missing or truncated files. A missing file counts as one if its rows are unknown.
     #[prost(uint64, tag = "5")]
     pub missing_count: u64,
+    /// The old index had every synced commit, and each read of its rows succeeded. So each lost sole copy has a name.
+    #[prost(bool, tag = "6")]
+    pub is_complete: bool,
 }
 
 pub fn is_rebuild_unfinished(directory: &Path) -> io::Result<bool> {
@@ -162,10 +165,12 @@ pub fn check_read_timeout(directory: &Path, is_forced: bool, cause: &dyn std::fm
 struct SkippedReads {
     /// The first error that shows no damage, so that a later start may read more.
     transient_error: Option<StoreError>,
+    has_error: bool,
 }
 
 impl SkippedReads {
     fn record_error(&mut self, error: StoreError) {
+        self.has_error = true;
         if !matches!(error, StoreError::IndexDamaged(_)) {
             self.transient_error.get_or_insert(error);
         }
@@ -215,6 +220,7 @@ impl Salvage {
         if let Some(error) = &skipped.transient_error {
             check_read_timeout(&directory.path, is_forced, error)?;
         }
+        salvage.is_complete = !is_outdated && !skipped.has_error;
         if is_outdated {
             tracing::error!("the latest control records are lost");
             directory.quarantine.mark_control_records_lost()?;
@@ -228,6 +234,7 @@ impl Salvage {
                     check_read_timeout(&directory.path, is_forced, &error)?;
                 }
                 tracing::error!(%error, "the control records are lost");
+                salvage.is_complete = false;
                 directory.quarantine.mark_control_records_lost()?;
                 // They included the node's list of earlier losses.
                 let earlier =

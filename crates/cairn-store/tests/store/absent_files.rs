@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 
 use cairn_model::storage::Transaction;
+use cairn_model::transfer::TransferClass;
 use cairn_store::{Extracted, Extraction, Notice, Store, repair_directory};
 
 use crate::recovery::*;
@@ -166,4 +167,82 @@ fn deleted_records_are_not_reported_as_missing_when_the_index_is_lost() {
     delete_index(&disk);
     assert_eq!(count_extracted(&disk), [2, 0]);
     assert_eq!(disk.open_store().get_missing_record_count(), 0);
+}
+
+fn zero_record(disk: &Disk, start_address: u64, end_address: u64) {
+    let file = fs::File::options().write(true).open(disk.path().join(SEGMENT)).unwrap();
+    let zeros = vec![0; (end_address - start_address) as usize];
+    std::os::unix::fs::FileExt::write_all_at(&file, &zeros, start_address).unwrap();
+}
+
+fn has_missing_records_warning(disk: &Disk) -> bool {
+    let warnings = disk.open_store().read_damage_report().unwrap().list_warnings();
+    warnings.iter().any(|warning| warning.contains("quarantine/records-missing"))
+}
+
+#[test]
+fn an_extraction_trusts_no_index_that_has_lost_its_log() {
+    for (is_zeroed, is_truncated, expected) in [(true, false, [4, 1]), (false, true, [4, 1]), (false, false, [5, 0])] {
+        let (original, disk) = (fill_disk(ROBOT), Disk::new(ROBOT));
+        let store = original.open_store();
+        put_sample(&store, &create_sample(4)).unwrap();
+        copy_directory(original.path(), disk.path());
+        ["index.sqlite-wal", "index.sqlite-shm"].iter().for_each(|it| fs::remove_file(disk.path().join(it)).unwrap());
+        let (path, address) = (disk.path().join(SEGMENT), locate_record(&original, 4).0);
+        if is_zeroed {
+            zero_record(&disk, address, path.metadata().unwrap().len());
+        } else if is_truncated {
+            fs::File::options().write(true).open(path).unwrap().set_len(address).unwrap();
+        }
+        assert_eq!(count_extracted(&disk), expected, "is_zeroed: {is_zeroed}, is_truncated: {is_truncated}");
+    }
+}
+
+#[test]
+fn a_loss_that_only_a_rebuild_has_noticed_is_reported_after_later_starts() {
+    for is_zeroed in [true, false] {
+        let disk = fill_disk(ROBOT);
+        // The footprint of this partial payload must not make up for that of the lost record.
+        let (store, sample) = (disk.open_store(), Sample::new(9, 400_000));
+        receive_range(&store, &sample, 0..cairn_model::item::CHUNK_BYTES, TransferClass::Replication).unwrap();
+        drop(store);
+        if is_zeroed {
+            zero_record(&disk, locate_record(&disk, 1).0, locate_record(&disk, 2).0);
+        }
+        delete_index(&disk);
+        assert_eq!([(); 2].map(|()| has_missing_records_warning(&disk)), [is_zeroed; 2]);
+        let mut causes = Vec::new();
+        let collect_cause = |record| {
+            if let Extracted::Unidentified(cause) = record {
+                causes.push(cause);
+            }
+            true
+        };
+        Extraction::new(disk.path()).visit_records(collect_cause).unwrap();
+        assert_eq!(causes.len(), usize::from(is_zeroed), "{causes:?}");
+    }
+}
+
+#[test]
+fn a_directory_of_an_earlier_release_that_has_lost_its_index_never_counts_as_whole() {
+    let remove_bound = |disk: &Disk| {
+        fs::File::options().write(true).open(disk.path().join("generation")).unwrap().set_len(8).unwrap();
+    };
+    for is_rebuilt_by_earlier_release in [false, true] {
+        let disk = fill_disk(ROBOT);
+        remove_bound(&disk);
+        assert_eq!(count_extracted(&disk), [4, 0]);
+        assert!(!has_missing_records_warning(&disk));
+        delete_index(&disk);
+        if is_rebuilt_by_earlier_release {
+            assert!(!has_missing_records_warning(&disk));
+        }
+        remove_bound(&disk);
+        assert_eq!(count_extracted(&disk), [4, 1]);
+        assert!(has_missing_records_warning(&disk));
+        assert_eq!(count_extracted(&disk), [4, 1]);
+        fs::remove_file(disk.path().join("quarantine/records-missing")).unwrap();
+        assert!(!has_missing_records_warning(&disk));
+        assert_eq!(count_extracted(&disk), [4, 0]);
+    }
 }

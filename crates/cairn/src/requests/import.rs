@@ -168,10 +168,8 @@ impl Source {
     fn read_absent_payloads(&self, extracted: &AliasSet, sender: &FindingSender) -> Result<()> {
         let Self::DataDirectory(directory) = self else { return Ok(()) };
         let result = IndexView::open(directory).and_then(|index| {
-            let Some(index) = index else {
-                eprintln!("warning: {} has no index, so missing observations go unnoticed", directory.display());
-                return Ok(());
-            };
+            // The extraction has reported what may be missing without an index.
+            let Some(index) = index else { return Ok(()) };
             index.visit_payloads(|payload| {
                 if !extracted.contains(payload.alias) {
                     let _ = send_finding(sender, Finding::Absent(payload));

@@ -181,3 +181,17 @@ fn import_reports_a_segment_that_is_missing_with_the_index() {
     let (is_success, output) = run_import(&robot, &north);
     assert!(!is_success && output.contains("segment 0 is missing"), "{output}");
 }
+
+#[test]
+fn import_fails_for_a_zeroed_segment_of_the_previous_release_whose_index_is_lost() {
+    let directory = tempfile::tempdir().unwrap();
+    let north = NodeProcess::start(&copy_wiped_bundle("north", directory.path()));
+    let robot = copy_bundle("4119570", "robot", directory.path());
+    for name in ["index.sqlite", "index.sqlite-wal", "index.sqlite-shm"] {
+        fs::remove_file(robot.join("data").join(name)).unwrap();
+    }
+    let path = robot.join("data/segments/00000000");
+    fs::write(&path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
+    let (is_success, output) = run_import(&robot, &north);
+    assert!(!is_success && output.contains("may lack records"), "{output}");
+}
