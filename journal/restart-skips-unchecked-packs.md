@@ -1,11 +1,14 @@
-# A restart ends the wait for newer packs (open)
+# A restart or one error ended the wait for newer packs
 
-Found by a tester of the fixes, a model, on real processes. It passes without its trigger.
+**Found by** a tester of the fix for [rolled-back stations](rollback-ignores-newer-packs.md), a model, on real processes.
 
-**How it showed.** Both stations were rolled back without `cairn repair`, and the one with an archive restarted before it had read its newer packs. Both listed 0 of 10 saved observations with status 200, in 2 of 2 runs. One failed listing or read did the same.
+**How it showed.** Both stations were rolled back without `cairn repair`, and the one with an archive restarted before it had read its newer packs. Both listed 0 of 10 saved observations with status 200. One failed listing or read did the same.
 
-**Cause, from the code.** `Lister::first_numbers` covers only the packs that this run has registered, and is set after a failed listing too.
+**Cause.** The wait covered only the packs that this run had registered, and a failed attempt ended it like a successful one.
 
-**Fix.** None has been tried. The station could wait for every pack that has never had a check, and for a complete listing.
+**Fix.** One rule replaces those cases: a start catches up until a listing has been complete, and the index has no pack whose records it has never read. That is a property of the index, so it outlasts a restart.
+Such packs are checked ahead of others. A listing is complete only if the location is still the archive at its end, because an unmounted directory lists as empty.
 
-**Test.** None yet.
+**Tests.** `rollbacks.rs` in cairn-archive.
+
+**Cost.** A newer pack or a directory that stays unreadable keeps the station catching up until `cairn archive declare-lost`. For a directory, each start needs that again.

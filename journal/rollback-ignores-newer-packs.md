@@ -6,11 +6,13 @@
 
 **Cause.** The old index said that it had read the archive, and the listing after a start ran in the background.
 
-**Fix.** A start that reaches its archive catches up until that listing has ended, and a check has tried each pack that it found. Its summary keeps restarted peers waiting meanwhile.
+**First attempt.** A start waited for its listing only if it had reached the archive, so that a restart in an outage would stop no listing of observations.
+A rolled-back station that started in an outage then still passed as whole, and so did one that [restarted or met an error](restart-skips-unchecked-packs.md).
 
-**Test.** `outages::a_start_on_an_old_disk_has_unindexed_packs_until_it_has_read_the_newer_ones` in cairn-archive.
+**Fix.** Nothing tells a rollback from a restart, so every start catches up until it has listed the archive completely and read the packs that it lacks, or an operator declares them lost.
+Its summary keeps restarted peers waiting meanwhile.
 
-**Cost.** Each start of a station with an archive catches up for one listing: with S3, one request per 500 packs.
+**Tests.** `rollbacks.rs` and `outages::a_start_on_an_old_disk_has_unindexed_packs_until_it_has_read_the_newer_ones` in cairn-archive, and `tests/cases/rollback_ignores_newer_packs.py`.
 
-**Still open.** An outage or a failed listing ends that wait. Nothing tells a rollback from a restart, so waiting would stop the listings of every station that restarts in an outage,
-and of each that starts after it. `cairn repair` after a restore makes it wait. `tests/cases/rollback_ignores_newer_packs.py` is expected to fail.
+**Cost.** Each start of a station with an archive catches up for one listing: with S3, one request per 500 packs. A station that starts while its object store is down
+gives only partial listings for the whole outage, and so does each station that starts meanwhile. Release 0.3.0 listed then. A station that keeps running is not affected.

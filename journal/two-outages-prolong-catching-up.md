@@ -1,11 +1,12 @@
 # A station that restarts during two outages stays catching up
 
-**Found by** a tester of the fixes for outages of the archive, a model, on real processes. **Open.**
+**Found by** a tester of the fixes for outages of the archive, a model, on real processes.
 
-**How it shows.** The object stores of two stations are down, and one restarts. It refuses listings until either works, although it holds every observation. Release 0.3.0 lists them.
+**How it showed.** The object stores of two stations were down, and one restarted. It refused listings until either worked, although it held every observation. Release 0.3.0 lists them.
 
 **Cause.** A start waits until it has receipted what a peer holds and cannot sign, and it cannot sign what it cannot read.
 
-**Why it stays.** Its void receipts do not show what its present disk holds, so a fix needs a new record that lists unreadable payloads. Without the wait, a restored station lists its backup as whole.
+**Resolution.** The refusal is right. The station cannot know that it holds everything: its disk may be a backup, and [its own archive may have newer packs](rollback-ignores-newer-packs.md).
+So it waits for its own object store whatever the state of the other, and a record that lists unreadable payloads would not shorten that.
 
-**Test.** `tests/cases/two_outages_prolong_catching_up.py` is expected to fail.
+**Test.** `tests/cases/two_outages_prolong_catching_up.py` checks that the station refuses during its outage, and lists everything after it although the other store stays down.

@@ -90,6 +90,8 @@ pub fn register_packs(reader: &BucketReader, store: &Store, checked: &CheckedCon
             store.request_check(pack.hash, 0)?;
         }
     }
+    // A directory that was unmounted meanwhile lists as empty.
+    reader.confirm_location()?;
     listing.error.map_or(Ok(()), |error| Err(error.into()))
 }
 

@@ -22,6 +22,7 @@ use crate::hidden_packs::HiddenPacks;
 use crate::loss_declaration::{has_declaration, remove_declaration};
 use crate::manifests::{ManifestFile, read_newest_manifest, upload_manifest};
 use crate::reader::BucketReader;
+use crate::verification::read_clock_ms;
 
 /// An outage voids receipts, so a connection that fails within this time is repeated first.
 const MAX_REPEATED_FAILURE_DURATION: Duration = Duration::from_secs(5);
@@ -43,6 +44,18 @@ pub struct ArchiveSettings {
     pub scrub_bytes_per_day: u64,
 }
 
+/// The progress of the search for packs that are newer than the index. Nothing tells a restart from a restored disk, so
+/// each start needs one. A pack that a later listing finds may be an upload in progress, and is not awaited.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum PackSearch {
+    NotListed,
+    ListingFailed,
+    /// A listing was complete, or an operator has declared the remainder lost.
+    Listed,
+    /// Each listed pack is also indexed, or counts as lost.
+    Finished,
+}
+
 pub struct Archive {
     pub(crate) store: Store,
     pub(crate) reader: Arc<BucketReader>,
@@ -59,6 +72,7 @@ pub struct Archive {
     adoption_failure_count: AtomicU32,
     /// An operator has declared the packs lost that the next adoption skips.
     accepts_skipped_packs: AtomicBool,
+    pack_search: Mutex<PackSearch>,
 }
 
 impl Archive {
@@ -76,6 +90,7 @@ impl Archive {
             announced_outage: Mutex::default(),
             adoption_failure_count: 0.into(),
             accepts_skipped_packs: false.into(),
+            pack_search: Mutex::new(PackSearch::NotListed),
             settings,
         }
     }
@@ -124,12 +139,12 @@ impl Archive {
             result => result.map_err(ClaimError::from)?,
         };
         let connection = match connect_location(&bucket, &self.store, owner, self.read_binding()?.as_ref()) {
-            // An index from a backup may predate the replacement of its archive, which the bundle records.
-            Err(error @ ClaimError::Misconfigured(_)) => {
-                find_bound_claim(&bucket, owner, &read_bindings(binding_directories)).ok_or(error)?
-            }
-            result => result?,
-        };
+                // An index from a backup may predate the replacement of its archive, which the bundle records.
+                Err(error @ ClaimError::Misconfigured(_)) => {
+                    find_bound_claim(&bucket, owner, &read_bindings(binding_directories)).ok_or(error)?
+                }
+                result => result?,
+            };
         self.hidden_packs.lock().follow_location(&bucket, &connection.claim_id, &self.store)?;
         let claim_id = Some(connection.claim_id.clone());
         self.bind_location(ArchiveBinding { location: self.format_location(), claim_id })?;
@@ -169,11 +184,20 @@ impl Archive {
 
     /// Lists the archive for packs that the index has dropped or overlooked. Their checks index them.
     pub fn register_packs(&self) -> Result<()> {
-        if self.store.read_archive_state()?.is_synchronized {
-            register_packs(&self.reader, &self.store, &self.checked_contents)
-        } else {
-            Ok(())
+        if !self.store.read_archive_state()?.is_synchronized {
+            return Ok(());
         }
+        let result = register_packs(&self.reader, &self.store, &self.checked_contents).and_then(|()| {
+            let is_awaited = *self.pack_search.lock() != PackSearch::Finished;
+            if is_awaited { Ok(self.store.request_unread_checks(read_clock_ms())?) } else { Ok(()) }
+        });
+        self.advance_pack_search(if result.is_ok() { PackSearch::Listed } else { PackSearch::ListingFailed });
+        result
+    }
+
+    fn advance_pack_search(&self, next: PackSearch) {
+        let mut search = self.pack_search.lock();
+        *search = next.max(*search);
     }
 
     /// Indexes the packs that the store lacks, unless it has done so before. The state machine knows of their payloads
@@ -190,7 +214,9 @@ impl Archive {
             return Err(skip_causes.remove(0));
         }
         skip_causes.iter().for_each(|cause| tracing::error!("a pack counts as lost: {cause:#}"));
+        self.store.request_unread_checks(read_clock_ms())?;
         self.store.set_archive_synchronized(true)?;
+        self.advance_pack_search(PackSearch::Listed);
         self.adoption_failure_count.store(0, Ordering::Relaxed);
         if self.accepts_skipped_packs.swap(false, Ordering::Relaxed) {
             remove_declaration(&self.settings.binding_directories);
@@ -208,7 +234,13 @@ impl Archive {
 
     /// Returns whether the location may have packs that the index lacks, and that no operator has declared lost.
     pub fn has_unindexed_packs(&self) -> Result<bool> {
-        Ok(!self.store.read_archive_state()?.is_synchronized
+        if *self.pack_search.lock() == PackSearch::Listed && !self.store.has_unread_packs()? {
+            // The state machine must know of the recovered payloads first.
+            self.store.wait_for_notices();
+            self.advance_pack_search(PackSearch::Finished);
+        }
+        let is_finished = *self.pack_search.lock() == PackSearch::Finished;
+        Ok(!(is_finished && self.store.read_archive_state()?.is_synchronized)
             && self.read_binding()?.is_none_or(|binding| binding.claim_id.is_some()))
     }
 
@@ -248,7 +280,8 @@ impl Archive {
     }
 
     /// Ends an outage by treating what cannot be read as lost: every pack if the location does not work, and otherwise
-    /// those whose last check failed or that the next adoption skips. It deletes no object. Returns the number of removed payloads.
+    /// those whose last check failed, or that a failed listing or the next adoption skips. It deletes no object. Returns the
+    /// number of removed payloads.
     pub fn declare_loss(&self) -> Result<u64> {
         let is_location_lost = match self.connect_location() {
             Ok(_) => false,
@@ -271,6 +304,9 @@ impl Archive {
             remove_declaration(&self.settings.binding_directories);
         } else {
             self.accepts_skipped_packs.store(true, Ordering::Relaxed);
+        }
+        if *self.pack_search.lock() == PackSearch::ListingFailed {
+            self.advance_pack_search(PackSearch::Listed);
         }
         self.checked_contents.record_loss();
         self.announce_outage()?;

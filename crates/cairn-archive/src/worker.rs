@@ -4,7 +4,6 @@
 //! Each task keeps its own error, so that the failure of one neither stops nor hides another.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
@@ -114,8 +113,6 @@ struct Shared {
     control: Arc<ArchiveControl>,
     /// The state machine knows of the adopted packs only after the restart.
     is_restart_requested: AtomicBool,
-    /// The disk may be older than the archive, so a start that has connected waits for [`Lister::review_first_listing`].
-    is_first_listing_pending: AtomicBool,
     /// The last argument of [`cairn_store::Store::announce_unindexed_packs`].
     has_unindexed_packs: Mutex<Option<bool>>,
 }
@@ -123,9 +120,8 @@ struct Shared {
 impl Shared {
     fn announce_unindexed_packs(&self) {
         let mut announced = self.has_unindexed_packs.lock();
-        let has_unindexed_packs = self.is_restart_requested.load(Ordering::Relaxed)
-            || self.is_first_listing_pending.load(Ordering::Relaxed)
-            || self.archive.has_unindexed_packs().unwrap_or(true);
+        let has_unindexed_packs =
+            self.is_restart_requested.load(Ordering::Relaxed) || self.archive.has_unindexed_packs().unwrap_or(true);
         if announced.replace(has_unindexed_packs) != Some(has_unindexed_packs) {
             self.archive.store.announce_unindexed_packs(has_unindexed_packs);
         }
@@ -247,26 +243,12 @@ struct Lister {
     timer: TaskTimer,
     /// The earliest time of the next listing, which bounds their cost in a large archive.
     allowed_at: Instant,
-    /// Includes the numbers of the packs that the first listing has registered.
-    first_numbers: Option<RangeInclusive<u32>>,
 }
 
 impl Lister {
     fn new() -> Self {
         let timer = TaskTimer::new(Task::Listing, MIN_LISTING_INTERVAL, MAX_ADOPTION_RETRY_DELAY);
-        Self { timer, allowed_at: Instant::now(), first_numbers: None }
-    }
-
-    /// Ends the wait once a check has tried each pack of the first listing. An outage ends it too, because a restart
-    /// during one must not stop the listings of observations.
-    fn review_first_listing(&self, shared: &Shared) {
-        let is_checked = |numbers| matches!(shared.archive.store.has_unchecked_packs(numbers), Ok(false));
-        if shared.is_first_listing_pending.load(Ordering::Relaxed)
-            && (!shared.archive.reader.is_connected() || self.first_numbers.clone().is_some_and(is_checked))
-        {
-            shared.is_first_listing_pending.store(false, Ordering::Relaxed);
-            shared.announce_unindexed_packs();
-        }
+        Self { timer, allowed_at: Instant::now() }
     }
 
     fn run_step(&mut self, shared: &Shared) {
@@ -278,10 +260,7 @@ impl Lister {
         if is_failing || started_at < self.allowed_at.max(self.timer.due_at) {
             return;
         }
-        let find_last_number = || archive.store.find_last_pack().ok().flatten().map_or(0, |pack| pack.number);
-        let previous_number = find_last_number();
         shared.run_if_due(&mut self.timer, Archive::register_packs);
-        self.first_numbers.get_or_insert_with(|| previous_number + 1..=find_last_number());
         self.timer.interval = MAX_LISTING_INTERVAL.min(2 * self.timer.interval);
         let factor = if self.timer.is_failing() { 1 } else { LISTING_PAUSE_FACTOR };
         self.allowed_at = Instant::now() + MIN_LISTING_INTERVAL.max(factor * started_at.elapsed());
@@ -316,13 +295,8 @@ impl ArchiveWorker {
             errors: Mutex::default(),
             is_loss_declared: false.into(),
         });
-        let shared = Shared {
-            is_restart_requested: false.into(),
-            is_first_listing_pending: archive.reader.is_connected().into(),
-            has_unindexed_packs: Mutex::default(),
-            archive,
-            control,
-        };
+        let shared =
+            Shared { is_restart_requested: false.into(), has_unindexed_packs: Mutex::default(), archive, control };
         shared.announce_unindexed_packs();
         let mut worker = Self { shared: Arc::new(shared), threads: Vec::new() };
         let mut uploader = Uploader::new(callbacks);
@@ -336,7 +310,7 @@ impl ArchiveWorker {
         let mut lister = Lister::new();
         worker.spawn_thread("cairn-listing", move |shared| {
             lister.run_step(shared);
-            lister.review_first_listing(shared);
+            shared.announce_unindexed_packs();
             false
         })?;
         let mut timer = TaskTimer::new(Task::Probe, PROBE_POLL_INTERVAL, PROBE_POLL_INTERVAL);

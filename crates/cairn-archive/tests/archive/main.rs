@@ -7,6 +7,7 @@ mod fixture;
 mod hidden_packs;
 mod outages;
 mod recovery;
+mod rollbacks;
 mod search;
 #[path = "../../../cairn-store/tests/store/support.rs"]
 mod support;

@@ -10,7 +10,10 @@ use cairn_model::alias::AliasSet;
 use rusqlite::{Connection, OptionalExtension};
 
 use super::adoption::recover_entries;
-use super::{IndexedPack, PackEntry, get_address_parameters, get_pack_number, select_packs};
+use super::{
+    FIRST_PACKED_ADDRESS, IndexedPack, OFFSET_BIT_COUNT, PackEntry, get_address_parameters, get_pack_number,
+    select_packs,
+};
 use crate::config::Notice;
 use crate::error::Result;
 use crate::index::read::select_alias_set;
@@ -63,17 +66,42 @@ pub fn record_damaged_object(connection: &Connection) -> Result<()> {
     Ok(connection.execute("UPDATE archive_state SET damaged_object_count = damaged_object_count + 1", []).map(drop)?)
 }
 
+/// An adopted pack has had no check either, but has its rows.
+fn format_unread_condition() -> String {
+    let [start, end] =
+        ["number", "(number + 1)"].map(|it| format!("{FIRST_PACKED_ADDRESS} + ({it} << {OFFSET_BIT_COUNT})"));
+    let [payloads, copies] = ["payloads", "packed_copies"]
+        .map(|table| format!("SELECT 1 FROM {table} WHERE address >= {start} AND address < {end}"));
+    format!(
+        "due_at NOT NULL AND +hash NOT NULL AND +verified_at IS NULL AND NOT EXISTS ({payloads}) AND NOT EXISTS ({copies})"
+    )
+}
+
 impl Store {
     /// Returns the payloads that were adopted from packs which have not been read since. They must get no receipt.
     pub fn read_unverified_aliases(&self) -> Result<AliasSet> {
         self.read_index(|connection| select_alias_set(connection, "SELECT * FROM unverified_words", []))
     }
 
-    /// Returns whether one of the packs with `numbers` has never had a check.
-    pub fn has_unchecked_packs(&self, numbers: RangeInclusive<u32>) -> Result<bool> {
-        let sql = "SELECT 1 FROM packs WHERE number BETWEEN ? AND ?
-                   AND +hash NOT NULL AND +verified_at IS NULL AND +failure_count = 0";
-        self.read_index(|connection| Ok(connection.prepare_cached(sql)?.exists(numbers.into_inner())?))
+    /// Makes the packs that [`Self::has_unread_packs`] counts due at `now`, ahead of a check of the whole archive.
+    pub fn request_unread_checks(&self, now: Timestamp) -> Result<()> {
+        let sql = format!("SELECT hash FROM packs WHERE {}", format_unread_condition());
+        let hashes: Vec<[u8; 32]> = self.read_index(|connection| {
+            Ok(connection.prepare(&sql)?.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?)
+        })?;
+        hashes.into_iter().try_for_each(|hash| self.request_check(hash.into(), now))
+    }
+
+    /// Returns whether the index has a pack and none of its records, because no check has read it.
+    pub fn has_unread_packs(&self) -> Result<bool> {
+        let sql = format!("SELECT 1 FROM packs WHERE {}", format_unread_condition());
+        self.read_index(|connection| Ok(connection.prepare_cached(&sql)?.exists([])?))
+    }
+
+    /// Returns once the listener has the notices of every commit that a read has seen.
+    pub fn wait_for_notices(&self) {
+        // A commit that fails has waited for the earlier ones too.
+        let _ = self.change_packs(|_| Ok(()));
     }
 
     pub fn summarize_checks(&self) -> Result<CheckSummary> {
