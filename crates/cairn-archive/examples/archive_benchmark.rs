@@ -95,6 +95,9 @@ fn measure_reads(store: &Store, bucket: &Bucket, arguments: &Arguments) {
 fn main() {
     let arguments = Arguments::parse();
     let location = Location::parse(&arguments.location, Path::new(""), None, None).unwrap();
+    if let Location::Directory(path) = &location {
+        std::fs::create_dir_all(path.join("packs")).unwrap();
+    }
     let (disk, bucket) = (Disk::with_quota(STATION, 1 << 40), Bucket::open(location.clone()).unwrap());
     let store = disk.open_store();
     let archive = connect_archive(&store, &location);

@@ -138,7 +138,8 @@ impl Archive {
             Err(BucketError::NotFound(_)) => self.reader.bucket.clone(),
             result => result.map_err(ClaimError::from)?,
         };
-        let connection = match connect_location(&bucket, &self.store, owner, self.read_binding()?.as_ref()) {
+        let connection =
+            match connect_location(&bucket, &self.store, owner, self.read_binding()?.as_ref(), binding_directories) {
                 // An index from a backup may predate the replacement of its archive, which the bundle records.
                 Err(error @ ClaimError::Misconfigured(_)) => {
                     find_bound_claim(&bucket, owner, &read_bindings(binding_directories)).ok_or(error)?

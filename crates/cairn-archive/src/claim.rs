@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::binding::read_bindings;
 use crate::bucket::{Bucket, BucketError};
-use crate::directory::find_empty_mount_point;
+use crate::directory::{find_empty_mount_point, has_mounted_volume};
+use crate::hidden_packs::can_link_packs;
 use crate::location::Location;
 use crate::loss_declaration::has_declaration;
 use crate::objects::{PACK_DIRECTORY, format_pack_name, parse_pack_name};
@@ -21,6 +22,7 @@ use crate::objects::{PACK_DIRECTORY, format_pack_name, parse_pack_name};
 const MAX_TRIED_PACK_COUNT: usize = 16;
 const CLAIM_OBJECT: &str = "cairn-archive.json";
 const FSTAB_FILE: &str = "/etc/fstab";
+const MOUNTINFO_FILE: &str = "/proc/self/mountinfo";
 const ARCHIVE_FORMAT: u32 = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,6 +134,7 @@ pub fn connect_location(
     store: &Store,
     owner: &Owner,
     binding: Option<&ArchiveBinding>,
+    binding_directories: &[PathBuf],
 ) -> Result<Connection, ClaimError> {
     let state = store.read_archive_state()?;
     let is_known = binding.is_some_and(|binding| binding.location == bucket.get_location().to_string());
@@ -169,7 +172,7 @@ pub fn connect_location(
             }
         }
         (Ok(None), None) => {
-            check_unclaimed(bucket, is_known)?;
+            check_unclaimed(bucket, is_known, binding_directories)?;
             write_claim(bucket, owner, &format!("{:032x}", rand::random::<u128>()))?
         }
         (Ok(None), Some(id)) => match find_listed_pack(bucket, store)? {
@@ -217,7 +220,7 @@ pub fn check_location(
     let is_own_archive = match (read_claim(bucket)?, expected_id) {
         (Some(claim), id) => check_claim(&claim, owner).map(|()| id.is_none_or(|id| *id == claim.id))?,
         (None, Some(_)) => count_packs(bucket, 1)? > 0,
-        (None, None) => check_unclaimed(bucket, false).map(|()| true)?,
+        (None, None) => check_unclaimed(bucket, false, binding_directories).map(|()| true)?,
     };
     if !is_own_archive {
         return Err(describe_wrong_archive(binding));
@@ -295,8 +298,26 @@ fn count_packs(bucket: &Bucket, max_count: usize) -> Result<usize, ClaimError> {
     }
 }
 
+/// Refuses an unclaimed directory that may be an empty mount point, unless its packs would stay reachable beneath a mount.
+fn check_mount(bucket: &Bucket, binding_directories: &[PathBuf]) -> Result<(), ClaimError> {
+    let Location::Directory(path) = bucket.get_location().clone() else { return Ok(()) };
+    let binding_directories = binding_directories.to_vec();
+    let is_safe = move || {
+        Ok(path.join(PACK_DIRECTORY).is_dir()
+            || can_link_packs(&path, &binding_directories)
+            || has_mounted_volume(&path.canonicalize()?, &std::fs::read_to_string(MOUNTINFO_FILE)?))
+    };
+    if bucket.run_blocking(is_safe)? {
+        return Ok(());
+    }
+    Err(ClaimError::Outage(format!(
+        "the directory may be an empty mount point; mount the archive on it, or confirm that it is the archive by \
+         creating the directory {PACK_DIRECTORY:?} in it"
+    )))
+}
+
 /// `is_known`: the station has used this location before, so packs in it are its own.
-fn check_unclaimed(bucket: &Bucket, is_known: bool) -> Result<(), ClaimError> {
+fn check_unclaimed(bucket: &Bucket, is_known: bool, binding_directories: &[PathBuf]) -> Result<(), ClaimError> {
     if let Location::Directory(path) = bucket.get_location() {
         let (path, checked_path) = (path.clone(), path.clone());
         let find_mount_point = move || {
@@ -317,6 +338,7 @@ fn check_unclaimed(bucket: &Bucket, is_known: bool) -> Result<(), ClaimError> {
         if let Some(reason) = bucket.run_blocking(move || Ok(find_refusal()))? {
             return Err(ClaimError::Misconfigured(reason));
         }
+        check_mount(bucket, binding_directories)?;
     }
     if !is_known && count_packs(bucket, 1)? > 0 {
         let reason = format!("it holds packs but no {CLAIM_OBJECT}; use an empty location, and `cairn import` these");

@@ -45,6 +45,34 @@ pub fn find_empty_mount_point(path: &Path, fstab: &str) -> Option<PathBuf> {
     })
 }
 
+/// One line of `/proc/self/mountinfo`.
+struct Mount<'a> {
+    id: &'a str,
+    parent_id: &'a str,
+    device: &'a str,
+    /// The directory of its file system that it shows.
+    root: PathBuf,
+    mount_point: PathBuf,
+}
+
+/// Returns whether the table `mountinfo` has a mount on the canonical `path` that shows another directory than the one
+/// beneath it. A service's sandbox binds each of its writable paths onto itself, an empty mount point too.
+pub fn has_mounted_volume(path: &Path, mountinfo: &str) -> bool {
+    let decode_path = |field: &str| PathBuf::from(field.replace(r"\040", " "));
+    let mounts = Vec::from_iter(mountinfo.lines().filter_map(|line| {
+        let [id, parent_id, device, root, mount_point, ..] = line.split(' ').collect::<Vec<_>>()[..] else {
+            return None;
+        };
+        Some(Mount { id, parent_id, device, root: decode_path(root), mount_point: decode_path(mount_point) })
+    }));
+    let is_bound_onto_itself = |mount: &Mount| {
+        mounts.iter().filter(|parent| parent.id == mount.parent_id && parent.device == mount.device).any(|parent| {
+            path.strip_prefix(&parent.mount_point).is_ok_and(|suffix| parent.root.join(suffix) == mount.root)
+        })
+    };
+    mounts.iter().any(|mount| mount.mount_point == path && !is_bound_onto_itself(mount))
+}
+
 /// The files below one directory. It continues after an entry that cannot be read, and keeps the error.
 pub struct FileListing {
     root: PathBuf,
@@ -131,5 +159,21 @@ mod tests {
             assert_eq!(find_empty_mount_point(&mount_point.join("archive"), &fstab), expected, "{line}");
         }
         assert_eq!(find_empty_mount_point(Path::new("/proc/sys"), "proc /proc proc defaults"), None);
+    }
+
+    #[test]
+    fn a_directory_that_is_only_bound_onto_itself_has_no_volume() {
+        for (lines, expected) in [
+            ("", false),
+            (r"2 1 8:1 /@/mnt/an\040archive /mnt/an\040archive rw", false),
+            (r"2 1 0:50 / /mnt rw", false),
+            ("2 1 0:50 / /mnt rw\n3 2 0:50 /an\\040archive /mnt/an\\040archive rw", false),
+            (r"2 1 0:50 / /mnt/an\040archive rw", true),
+            (r"2 1 8:1 /@/srv/volume /mnt/an\040archive rw", true),
+            ("2 1 0:50 / /mnt/an\\040archive rw\n3 2 0:50 / /mnt/an\\040archive rw", true),
+        ] {
+            let mountinfo = format!("1 0 8:1 /@ / rw - btrfs /dev/sda1 rw\n{lines}\n");
+            assert_eq!(has_mounted_volume(Path::new("/mnt/an archive"), &mountinfo), expected, "{lines}");
+        }
     }
 }

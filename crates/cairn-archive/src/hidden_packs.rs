@@ -1,8 +1,8 @@
 //! Packs that a mount has hidden.
 //!
-//! A station without its `archive.json` cannot tell an empty mount point from a new archive, and writes packs into it.
-//! It keeps that directory open, and keeps hard links to its packs for the time that it is stopped, so that it can copy
-//! them once the real archive is mounted on top.
+//! A station without its `archive.json` cannot tell an empty mount point from a new archive, and writes packs into it if
+//! it [`can_link_packs`]. It keeps that directory open, and keeps hard links to its packs for the time that it is
+//! stopped, so that it can copy them once the real archive is mounted on top.
 
 use std::fs;
 use std::io;
@@ -13,14 +13,23 @@ use anyhow::{Context, Result};
 use blake3::Hash;
 use bytes::Bytes;
 use cairn_store::{Store, StoredPack};
+use rustix::fs::{Access, access};
 
 use crate::bucket::{Bucket, BucketError};
 use crate::claim::Owner;
-use crate::directory::{get_descriptor_path, shares_mount};
+use crate::directory::{get_descriptor_path, open_directory, shares_mount};
 use crate::objects::{create_and_verify, format_pack_name, list_packs};
 
 /// Has one directory per owner and claim, with one link per pack, named by its hash.
 const LINK_DIRECTORY: &str = "pack-links";
+
+/// Returns whether the bundle, which is the last of `used_directories`, can take hard links to the packs in `directory`.
+pub fn can_link_packs(directory: &Path, used_directories: &[PathBuf]) -> bool {
+    used_directories.last().is_some_and(|bundle| {
+        access(bundle, Access::WRITE_OK).is_ok()
+            && open_directory(directory).is_ok_and(|it| shares_mount(&it, std::slice::from_ref(bundle)))
+    })
+}
 
 /// An archive's directory that is not a mount of its own, and so may be an empty mount point.
 struct OpenDirectory {

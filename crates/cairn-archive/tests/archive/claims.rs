@@ -9,6 +9,8 @@ use crate::fixture::*;
 use crate::support::*;
 
 pub fn connect_directory(disk: &Disk, path: &Path, node: &str) -> anyhow::Result<Station> {
+    // Without a bundle, a station claims only a directory that the operator has confirmed.
+    let _ = fs::create_dir(path.join("packs"));
     connect_with_settings(disk, path, create_settings(node))
 }
 
@@ -45,7 +47,7 @@ fn a_station_refuses_every_directory_but_its_own_or_a_copy_of_it() {
     // An unmounted directory is an outage, and takes no object.
     fs::rename(&copy, root.path().join("unmounted")).unwrap();
     fs::create_dir(&copy).unwrap();
-    let station = connect_directory(&disk, &copy, "north").unwrap();
+    let station = connect_with_settings(&disk, &copy, create_settings("north")).unwrap();
     station.receive_samples([3]);
     station.upload_packs(true).unwrap_err();
     assert_eq!((fs::read_dir(&copy).unwrap().count(), station.restored.held.len()), (0, 3));
@@ -59,12 +61,12 @@ fn a_new_disk_finds_its_archive_in_any_order_of_mounting() {
         let binding_directories = Vec::from_iter(has_writable_bundle.then(|| root.path().into()));
         let settings = ArchiveSettings { binding_directories, ..create_settings("north") };
         let start_station = |disk| connect_with_settings(disk, &mount_point, settings.clone()).unwrap();
-        fs::create_dir(&mount_point).unwrap();
+        fs::create_dir_all(mount_point.join("packs")).unwrap();
         start_station(&old_disk).pack_separately(0..2);
         fs::rename(&mount_point, &volume).unwrap();
         fs::create_dir(&mount_point).unwrap();
         drop(start_station(&disk));
-        assert_eq!(fs::read_dir(&mount_point).unwrap().count(), usize::from(!has_writable_bundle));
+        assert_eq!(fs::read_dir(&mount_point).unwrap().count(), 0);
         fs::remove_dir_all(&mount_point).unwrap();
         fs::rename(&volume, &mount_point).unwrap();
         start_station(&disk).check_samples(0..2);

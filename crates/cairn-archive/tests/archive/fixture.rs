@@ -54,7 +54,10 @@ pub struct Station {
 impl Station {
     pub fn open_unconnected(disk: &Disk, objects: &Arc<FaultyObjects>, settings: ArchiveSettings) -> Self {
         let (store, restored) = disk.restore_store();
-        let location = Location::Directory(std::env::temp_dir());
+        // The objects are in memory, but a station also examines the directory before it claims it.
+        let path = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join("memory-archive");
+        std::fs::create_dir_all(path.join("packs")).unwrap();
+        let location = Location::Directory(path);
         let archive =
             Archive::new(store.clone(), Bucket::with_object_store(location, objects.clone()).unwrap(), settings);
         Self { archive, store, restored }

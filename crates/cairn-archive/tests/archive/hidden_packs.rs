@@ -1,6 +1,7 @@
 //! Packs that a station wrote into the empty mount point of its archive.
 
 use std::fs;
+use std::path::PathBuf;
 
 use cairn_archive::ArchiveSettings;
 
@@ -14,8 +15,37 @@ fn a_station_that_is_stopped_during_the_mount_keeps_the_payloads_that_it_hides()
 }
 
 #[test]
+fn a_station_that_cannot_link_its_packs_writes_nothing_into_an_empty_mount_point() {
+    // One bundle is not writable, and the other is on another mount.
+    for bundle in [PathBuf::from("/dev/null/bundle"), "/dev/shm".into()] {
+        let (root, disk) = (tempfile::tempdir().unwrap(), Disk::new(STATION));
+        let other_mount = tempfile::tempdir_in(&bundle);
+        let [mount_point, volume] = ["archive", "volume"].map(|name| root.path().join(name));
+        [&mount_point, &volume].into_iter().for_each(|path| fs::create_dir(path).unwrap());
+        connect_directory(&Disk::new(STATION), &volume, "north").unwrap().pack_separately(0..3);
+        let bundle = other_mount.as_ref().map_or(bundle, |directory| directory.path().into());
+        let settings =
+            ArchiveSettings { binding_directories: vec![root.path().into(), bundle], ..create_settings("north") };
+        let station = connect_with_settings(&disk, &mount_point, settings.clone()).unwrap();
+        station.receive_samples(3..5);
+        let _ = station.upload_packs(true);
+        assert_eq!(fs::read_dir(&mount_point).unwrap().count(), 0);
+        assert!(station.archive.connect_location().unwrap_err().to_string().contains("may be an empty mount point"));
+        assert!(station.archive.has_unindexed_packs().unwrap());
+        drop(station);
+
+        fs::rename(&volume, &mount_point).unwrap();
+        let station = connect_with_settings(&disk, &mount_point, settings).unwrap();
+        station.pack_everything();
+        station.verify_packs().unwrap();
+        station.check_samples(0..5);
+        assert_eq!(station.store.read_archive_state().unwrap().packed_count, 5);
+    }
+}
+
+#[test]
 #[should_panic(expected = "the packs beneath the mount are lost")]
-fn a_stopped_station_that_cannot_link_its_packs_keeps_the_payloads_that_a_mount_hides() {
+fn a_mount_point_that_has_passed_for_an_archive_loses_no_payload_without_links() {
     check_mount_while_stopped(&["/dev/null/bundle".into()]);
 }
 
@@ -25,6 +55,10 @@ fn check_mount_while_stopped(other_directories: &[std::path::PathBuf]) {
     let [mount_point, volume, hidden] = ["archive", "volume", "hidden"].map(|name| root.path().join(name));
     [&mount_point, &volume].into_iter().for_each(|path| fs::create_dir(path).unwrap());
     connect_directory(&Disk::new(STATION), &volume, "north").unwrap().pack_separately(0..3);
+    if !other_directories.is_empty() {
+        // As release 0.3.0 has, or a station that sees the mount point through a container's bind mount.
+        connect_directory(&disk, &mount_point, "north").unwrap();
+    }
     let binding_directories = [&[root.path().into()], other_directories].concat();
     let settings = ArchiveSettings { binding_directories, ..create_settings("north") };
     let station = connect_with_settings(&disk, &mount_point, settings.clone()).unwrap();
@@ -62,6 +96,7 @@ fn an_unreadable_hidden_pack_blocks_neither_the_archive_nor_the_other_hidden_pac
     let [mount_point, volume, hidden] = ["archive", "volume", "hidden"].map(|name| root.path().join(name));
     [&mount_point, &volume].into_iter().for_each(|path| fs::create_dir(path).unwrap());
     connect_directory(&Disk::new(STATION), &volume, "north").unwrap().pack_separately(0..3);
+    fs::create_dir(mount_point.join("packs")).unwrap();
     // The last directory, which takes the links, does not exist.
     let binding_directories = vec![root.path().into(), "/dev/null/bundle".into()];
     let settings = ArchiveSettings { binding_directories, ..create_settings("north") };
