@@ -109,9 +109,9 @@ Each says who found it, how it showed, its cause, its fix and its test.
 
 - [A watchdog that waits for a subscriber misses the next kill](ros-busy-watchdog-misses-kill.md)
 - [A bridge whose main thread hangs replaces the watchdog's mask](ros-hung-bridge-replaces-closed-mask.md)
-- [A restart ends the wait for newer packs (open)](restart-skips-unchecked-packs.md)
+- [A restart or one error ended the wait for newer packs](restart-skips-unchecked-packs.md)
 - [Stations with new disks that link to each other refuse later robots (open)](linked-new-disks-refuse-all-robots.md)
-- [An import trusts an outdated index over zeroed segments (open)](import-trusts-outdated-index.md)
+- [An import trusted an outdated index over zeroed segments](import-trusts-outdated-index.md)
 - [Longer dials delay a fast link with a high loss (open)](long-dials-delay-lossy-pass.md)
 - [Abandoned dials jammed a slow link for good](abandoned-dials-jam-slow-link.md)
 - [An accelerated cluster of 100 robots missed the 20 s](accelerated-cluster-misses-first-payloads.md)

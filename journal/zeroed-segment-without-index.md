@@ -12,4 +12,4 @@ Allocated zeros cannot serve as the sign: a copy that is not sparse has them too
 **Test.** `absent_files::records_that_are_zeroed_or_cut_off_...` in cairn-store, and `deleted_records_are_not_reported_...` against false alarms.
 
 **Cost.** `generation` has 32 bytes, and each commit sums the partial payloads. The rebuild cannot name the records, and counts them as one.
-A directory that this release has never opened has no such bound; its import prints a warning.
+A directory that this release has never opened has no such bound, so [its import fails](import-trusts-outdated-index.md).
