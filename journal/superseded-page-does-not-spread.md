@@ -12,7 +12,7 @@ Announcing the lower versions was rejected: a receiver cannot tell them from tho
 Where two directories have given one index to different nodes, the lower version wins the merge. A node that is installed late from an abandoned directory could so displace one in service. A node therefore does not relay a page that clashes with the highest version on the index of a node or kind.
 The first version checked only the node's own index. A tester of the fix, a model, then had a third node relay an enrolment that was never published, which locked out a robot in service,
 and a kind, which renumbered the kinds beside robots of 0.3.0. `tests/cases/unpublished_node_displaces_serving_node.py` shows the first.
-A node cannot tell such a page from one that was in force, so the other changes of that page still wait for the operator's pull; `node_gets_a_missed_kind_whose_index_is_contested` and `node_gets_a_missed_enrolment_whose_index_is_contested` are expected to fail.
+[A mark of publication](published-page-waits-for-pull.md) tells such a page from one that was in force.
 [The other pages travel](clash-withholds-retraction.md).
 
 **Tests.** `superseded_page_is_sent_once_on_every_link_ahead_of_the_announcement`, `lower_version_of_a_page_reaches_the_driver_if_it_is_authentic`, `relayed_pages_give_a_node_every_change_that_it_has_missed`, `page_that_would_displace_a_node_or_kind_is_not_relayed`, and `tests/cases/old_backup_undoes_retraction.py`.

@@ -212,6 +212,7 @@ fn build_snapshot(assembler: &Assembler) -> Snapshot {
         pending_deletions: Arc::default(),
         recent_passes: Vec::new(),
         last_refusal: None,
+        unlisted_peers: Vec::new(),
         last_closed_at: None,
     }
 }

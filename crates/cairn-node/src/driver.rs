@@ -13,6 +13,7 @@ use cairn_model::alias::{AliasSet, StreamId};
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::geometry::estimate_cell_count;
 use cairn_model::message::Message;
+use cairn_model::record::Record;
 use cairn_model::storage::Transaction;
 use cairn_store::StoreError;
 use tokio::sync::{Semaphore, oneshot};
@@ -289,8 +290,27 @@ impl Driver {
         }
     }
 
+    /// Notes the refusal of `peer`, which has a certificate of the fleet and was not in the manifest. Unless its answer has
+    /// shown that it is not in service, this node may have lost the manifest, and with it stations that hold more.
+    pub fn record_unlisted_peer(&mut self, peer: NodeId, may_be_in_service: bool) {
+        let is_awaited = may_be_in_service && !self.links.contains_key(&peer);
+        self.update_snapshot(|snapshot, _| {
+            snapshot.unlisted_peers.retain(|unlisted| *unlisted != peer);
+            if is_awaited && snapshot.fleet.get_role(self.handle.id) == Some(Role::Station) {
+                snapshot.unlisted_peers.push(peer);
+                snapshot.prune_unlisted_peers();
+            }
+        });
+    }
+
+    /// Applies authentic `pages` of the manifest, whatever their versions.
+    pub fn merge_pages(&mut self, pages: Vec<Record>) {
+        pages.into_iter().for_each(|page| self.perform_action(Action::ApplyOperatorRecord(page)));
+        self.apply_operator_changes();
+    }
+
     fn publish_catching_up(&self) {
-        let is_catching_up = self.node.is_catching_up();
+        let is_catching_up = self.node.is_catching_up() || !self.handle.snapshot.load().unlisted_peers.is_empty();
         if is_catching_up != self.handle.snapshot.load().is_catching_up {
             self.update_snapshot(|snapshot, _| snapshot.is_catching_up = is_catching_up);
         }
@@ -469,7 +489,10 @@ impl Driver {
     fn apply_fleet(&mut self, fleet: Arc<Fleet>) {
         let number = self.assembler.get_manifest_number();
         self.handle.store.set_fleet(fleet.clone());
-        self.update_snapshot(|snapshot, _| (snapshot.fleet, snapshot.manifest_number) = (fleet.clone(), number));
+        self.update_snapshot(|snapshot, _| {
+            (snapshot.fleet, snapshot.manifest_number) = (fleet.clone(), number);
+            snapshot.prune_unlisted_peers();
+        });
         self.handle_event(Event::FleetChanged { fleet });
     }
 

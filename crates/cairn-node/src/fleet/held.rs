@@ -71,7 +71,7 @@ impl HeldPages {
     }
 
     /// Returns the superseded pages that this node sends to its peers. That leaves out those which would take an index from
-    /// its node or kind in the current pages: they may never have been in force, and that one may be in service.
+    /// its node or kind in the current pages without being known as published: they may never have been in force.
     pub fn list_relayed_pages(&self) -> Vec<Record> {
         let is_lower_version = |page: &&Record| self.manifest.get(page.key) != Some(page);
         let mut pages: Vec<_> = self.superseded.iter().filter(is_lower_version).cloned().collect();

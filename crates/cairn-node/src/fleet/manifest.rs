@@ -6,6 +6,7 @@
 mod difference;
 mod displaced;
 mod merge;
+mod publication;
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
@@ -24,6 +25,7 @@ use prost::Message;
 
 pub use self::difference::format_time;
 pub use self::displaced::DisplacedEntry;
+pub use self::publication::Publication;
 use super::pages::{PageSet, Section, has_unknown_fields, split_by_size};
 
 /// Frozen: page `n` starts at node index `n * MEMBERS_PER_PAGE`. A revocation resends one page, of about 9 KB.
@@ -81,6 +83,8 @@ struct KindEntry {
     is_distinct: Option<bool>,
     #[prost(double, optional, tag = "5")]
     max_age_s: Option<f64>,
+    #[prost(enumeration = "Publication", tag = "6")]
+    publication: i32,
     #[prost(uint64, tag = "15")]
     change_number: u64,
 }
@@ -94,6 +98,7 @@ impl KindEntry {
             half_life_s: kind.half_life_s,
             is_distinct: Some(kind.is_distinct).filter(|is_distinct| *is_distinct != default.is_distinct),
             max_age_s: Some(kind.max_age_s).filter(|max_age_s| *max_age_s != default.max_age_s),
+            publication: Publication::Pending.into(),
             change_number,
         }
     }
@@ -132,6 +137,8 @@ pub struct MemberEntry {
     /// The other nodes that were enrolled with this index. Their keys are also among the replaced ones of `keys`.
     #[prost(message, repeated, tag = "6")]
     pub displaced: Vec<DisplacedEntry>,
+    #[prost(enumeration = "Publication", tag = "7")]
+    publication: i32,
     /// The last values of `address` before the current one, oldest first. Peers still listen for the node there, because
     /// a mistyped address could otherwise close the only link over which its correction can arrive.
     #[prost(string, repeated, tag = "12")]
@@ -147,7 +154,7 @@ pub struct MemberEntry {
 impl MemberEntry {
     pub fn new(name: String, role: Role, address: String) -> Self {
         let role_code = ROLES.iter().take_while(|other| **other != role).count() as u32;
-        Self { name, role_code, address, ..Self::default() }
+        Self { name, role_code, address, publication: Publication::Pending.into(), ..Self::default() }
     }
 
     /// A role of a later release reads as a revoked robot: it keeps its index and gets no links.
@@ -311,7 +318,7 @@ impl Manifest {
         for entry in kinds.iter().map(|kind| KindEntry::from_kind(kind, change_number)) {
             match entries.iter_mut().find(|existing| existing.name == entry.name) {
                 Some(existing) if existing.has_same_values(&entry) => {}
-                Some(existing) => *existing = entry,
+                Some(existing) => *existing = KindEntry { publication: existing.publication, ..entry },
                 None => entries.push(entry),
             }
         }

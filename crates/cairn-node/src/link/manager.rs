@@ -72,7 +72,6 @@ pub struct LinkManager {
     /// When the open links are next compared with the plan.
     review_at: Instant,
     was_last_link_scheduled: bool,
-    last_link_closed_at: Option<Instant>,
 }
 
 impl LinkManager {
@@ -97,7 +96,6 @@ impl LinkManager {
             search_timers: SearchTimers::default(),
             review_at: Instant::now(),
             was_last_link_scheduled: true,
-            last_link_closed_at: None,
         })
     }
 
@@ -132,7 +130,6 @@ impl LinkManager {
                     if self.links.get(&link.peer).is_some_and(|current| Arc::ptr_eq(current, &link)) {
                         self.links.remove(&link.peer);
                         self.neighbors.remove_link(link.peer);
-                        self.last_link_closed_at = Some(Instant::now());
                     }
                     wake_at = Instant::now();
                 }
@@ -183,18 +180,11 @@ impl LinkManager {
         self.endpoint.accept_dial(incoming, path_kind, &profile).await;
     }
 
-    /// Returns whether this node has had no link for a cycle, or none since its start.
-    fn is_isolated(&self) -> bool {
-        let cycle = self.to_real_interval(self.directory.snapshot.fleet.cycle_ms);
-        self.links.is_empty() && self.last_link_closed_at.is_none_or(|closed_at| closed_at.elapsed() > cycle)
-    }
-
     fn open_link(&mut self, connection: Connection, path_kind: PathKind) -> Result<()> {
         // A manifest that arrives after this is checked against the open link.
         self.refresh_snapshot();
         let peer = authenticate_connection(&connection, &self.handle.keyring).inspect_err(|error| {
-            let (connection, reason) = (connection.clone(), error.to_string());
-            self.manifest_requests.refuse_link(connection, reason, self.is_isolated(), &self.handle, &self.workers);
+            self.manifest_requests.refuse_link(connection.clone(), error.to_string(), &self.handle, &self.workers);
         })?;
         anyhow::ensure!(peer != self.handle.id, "the peer presented this node's own certificate");
         if self.is_crossed_by_preferred_link(peer, &connection) {

@@ -3,6 +3,9 @@
 //! With a new disk, a node may have only the manifest of its enrolment, and every present peer may be a later one. Or its
 //! only peer may have been readmitted, or have returned to a replaced key. Such a peer is sent one request, and only pages
 //! that the operator has signed are taken from its answer. The request is an ordinary message, so every release answers it.
+//!
+//! A bundle has a page that lists its node from the moment of the enrolment, so an unlisted peer must also show that it is in
+//! service: its entry is published, or it holds an incarnations record of a listed station, which only a link can have brought.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -11,7 +14,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::message::{Message, RecordList, RecordVersion};
-use cairn_model::record::{Audience, Record, RecordKey};
+use cairn_model::record::{Audience, Record, RecordKey, RecordKind};
 use parking_lot::Mutex;
 use quinn::Connection;
 use rustls_pki_types::CertificateDer;
@@ -21,7 +24,7 @@ use tokio::time::{Instant, timeout};
 use super::receiver::read_message;
 use super::tls::get_peer_certificate;
 use crate::fleet::certificates::extract_node;
-use crate::fleet::manifest::list_member_page_keys;
+use crate::fleet::manifest::{Publication, list_member_page_keys};
 use crate::fleet::pages::Section;
 use crate::fleet::{HeldPages, Keyring, authenticate_member};
 use crate::handle::NodeHandle;
@@ -43,14 +46,7 @@ impl ManifestRequests {
     }
 
     /// Closes `connection` with `reason`, after a request if one is due. The peer's next dial is judged anew.
-    pub fn refuse_link(
-        &self,
-        connection: Connection,
-        reason: String,
-        is_isolated: bool,
-        handle: &NodeHandle,
-        workers: &runtime::Handle,
-    ) {
+    pub fn refuse_link(&self, connection: Connection, reason: String, handle: &NodeHandle, workers: &runtime::Handle) {
         let certificate = get_peer_certificate(&connection).ok();
         let peer = certificate.as_ref().and_then(|certificate| extract_node(certificate).ok());
         let Some((peer, certificate)) = peer.filter(|peer| self.is_due(*peer)).zip(certificate) else {
@@ -59,13 +55,24 @@ impl ManifestRequests {
         let (handle, due_at) = (handle.clone(), self.due_at.clone());
         due_at.lock().insert(peer, Instant::now() + REQUEST_TIMEOUT);
         workers.spawn(async move {
+            let fleet = handle.get_snapshot().fleet.clone();
+            let is_listed = peer.index() < fleet.nodes.len();
+            let stations = fleet.nodes.iter().zip(0..).filter(|(member, _)| !is_listed && member.role == Role::Station);
+            let station_keys: Vec<_> = stations
+                .map(|(_, index)| RecordKey { kind: RecordKind::INCARNATIONS, subject: 0, author: NodeId(index) })
+                .collect();
+            let page_keys = list_member_page_keys(fleet.nodes.len(), peer);
             let request = async {
-                let keys = list_member_page_keys(handle.get_snapshot().fleet.nodes.len(), peer);
-                let pages = fetch_pages(&connection, &keys, &handle.keyring).await?;
-                apply_pages(pages, &certificate, is_isolated, &handle).await
+                let answer = fetch_answer(&connection, &page_keys, &station_keys, &handle.keyring).await?;
+                apply_answer(answer, &certificate, is_listed, &handle).await
             };
-            if let Ok(Err(error)) = timeout(REQUEST_TIMEOUT, request).await {
+            let result = timeout(REQUEST_TIMEOUT, request).await.unwrap_or_else(|error| Err(error.into()));
+            if let Err(error) = &result {
                 tracing::debug!(peer = peer.0, %error, "a refused peer has sent no manifest that allows it a link");
+            }
+            if !is_listed {
+                let may_be_in_service = result.unwrap_or(true);
+                handle.reporter.submit_command(move |driver| driver.record_unlisted_peer(peer, may_be_in_service));
             }
             due_at.lock().insert(peer, Instant::now() + handle.reporter.clock.to_real_duration(REQUEST_INTERVAL_MS));
             connection.close(0u32.into(), reason.as_bytes());
@@ -73,56 +80,73 @@ impl ManifestRequests {
     }
 }
 
-/// Returns the peer's versions of the pages of `keys`.
+struct Answer {
+    pages: Vec<Record>,
+    /// Whether the peer holds a record that a listed station has signed.
+    has_station_record: bool,
+}
+
+/// Requests the peer's versions of the pages of `page_keys`, and of the stations' records of `station_keys`.
 ///
 /// The peer sends its superseded pages unasked, and does not mark the end of an answer. So the small page of settings is
-/// requested twice behind `keys`, and its repeat is the end.
-async fn fetch_pages(connection: &Connection, keys: &[RecordKey], keyring: &Keyring) -> Result<Vec<Record>> {
+/// requested twice behind the others, and its repeat is the end.
+async fn fetch_answer(
+    connection: &Connection,
+    page_keys: &[RecordKey],
+    station_keys: &[RecordKey],
+    keyring: &Keyring,
+) -> Result<Answer> {
     let end_key = Section::Settings.get_key(Audience::All, 0);
     // Dropping the stream would end it, and the peer would close the connection.
     let mut output = connection.open_uni().await?;
-    for keys in [keys, &[end_key], &[end_key]] {
+    for keys in [page_keys, station_keys, &[end_key], &[end_key]].into_iter().filter(|keys| !keys.is_empty()) {
         let entries = keys.iter().map(|key| RecordVersion::new(*key, 0)).collect();
         let request = Message::Request(RecordList { entries, is_last: false }).into_bytes();
         output.write_all(&[&(request.len() as u32).to_be_bytes()[..], &request].concat()).await?;
     }
-    let (mut input, mut bulk_buffer, mut pages) = (connection.accept_uni().await?, Vec::new(), Vec::new());
+    let (mut input, mut bulk_buffer) = (connection.accept_uni().await?, Vec::new());
+    let mut answer = Answer { pages: Vec::new(), has_station_record: false };
     loop {
-        if let Some(Message::Record(bytes)) = Message::parse(read_message(&mut input, &mut bulk_buffer).await?.0)?
-            && let page = Record::parse(bytes)?
-            && (keys.contains(&page.key) || page.key == end_key)
-        {
-            ensure!(page.verify(keyring), "page {:?} is not signed by this fleet's operator", page.key);
-            if !pages.contains(&page) {
-                pages.push(page);
-            } else if page.key == end_key {
-                pages.retain(|page| page.key != end_key);
-                return Ok(pages);
+        let Some(Message::Record(bytes)) = Message::parse(read_message(&mut input, &mut bulk_buffer).await?.0)? else {
+            continue;
+        };
+        let record = Record::parse(bytes)?;
+        if station_keys.contains(&record.key) {
+            answer.has_station_record |= record.verify(keyring);
+        } else if page_keys.contains(&record.key) || record.key == end_key {
+            ensure!(record.verify(keyring), "page {:?} is not signed by this fleet's operator", record.key);
+            if !answer.pages.contains(&record) {
+                answer.pages.push(record);
+            } else if record.key == end_key {
+                answer.pages.retain(|page| page.key != end_key);
+                return Ok(answer);
             }
         }
     }
 }
 
-/// Applies the `pages` that are newer than this node's, if the result allows `certificate` a link. An older one may never
-/// have been in force.
+/// Applies the pages of `answer` if the result allows `certificate` a link, and returns whether it has. An error leaves that open.
 ///
-/// An unlisted robot may have been revoked, or enrolled in a directory that was lost before it was published. So its pages are
-/// applied only if this node `is_isolated`, and has no other source of the manifest.
-async fn apply_pages(
-    mut pages: Vec<Record>,
+/// A peer that `is_listed` needs no evidence that it is in service, so only its newer pages count: an older one may never have
+/// been in force.
+async fn apply_answer(
+    Answer { mut pages, has_station_record }: Answer,
     certificate: &CertificateDer<'_>,
-    is_isolated: bool,
+    is_listed: bool,
     handle: &NodeHandle,
-) -> Result<()> {
+) -> Result<bool> {
     let held = handle.get_snapshot().operator_pages.clone();
-    pages.retain(|page| held.get_manifest_pages().get(page.key).is_none_or(|own| page.is_newer_than(own)));
+    if is_listed {
+        pages.retain(|page| held.get_manifest_pages().get(page.key).is_none_or(|own| page.is_newer_than(own)));
+    }
     let members = HeldPages::from_iter(held.iter_mergeable().chain(&pages).cloned()).merge_manifest()?.members;
-    let index = authenticate_member(certificate, |node| members.get(node.index()))?.index();
-    let is_unlisted_robot =
-        index >= handle.get_snapshot().fleet.nodes.len() && members[index].to_member().role == Role::Robot;
-    ensure!(
-        is_isolated || !is_unlisted_robot,
-        "node index {index} is an unlisted robot, and this node has other peers"
-    );
-    Ok(handle.publish_operator_records(pages).await?)
+    let is_admitted = authenticate_member(certificate, |node| members.get(node.index())).is_ok_and(|node| {
+        is_listed || has_station_record || members[node.index()].publication() == Publication::Published
+    });
+    if is_admitted {
+        handle.publish_operator_records(pages.clone()).await?;
+        // The state machine drops the versions that are lower than its own, which an old backup may have signed.
+        handle.reporter.submit_command(move |driver| driver.merge_pages(pages));
+    }
+    Ok(is_admitted)
 }

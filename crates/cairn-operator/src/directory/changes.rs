@@ -27,6 +27,16 @@ impl Operator {
         Ok(result)
     }
 
+    /// Signs that the nodes and kinds are published, unless none is pending. Call it once a station has accepted
+    /// [`Self::check_descent`], and then send it the manifest.
+    pub fn mark_published(&mut self) -> Result<()> {
+        let mut manifest = self.manifest.clone();
+        if manifest.mark_published() {
+            self.commit_manifest(manifest, self.choose_manifest_number())?;
+        }
+        Ok(())
+    }
+
     fn change_member<T>(&mut self, name: &str, change: impl FnOnce(&mut MemberEntry, u64) -> Result<T>) -> Result<T> {
         let node = self.manifest.find_node(name)?;
         self.change_manifest(|manifest, number| change(&mut manifest.members[node.index()], number))

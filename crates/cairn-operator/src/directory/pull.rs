@@ -94,7 +94,9 @@ impl Operator {
             let member = &local.members[*index];
             let is_same_key =
                 remote.members.get(*index).is_none_or(|other| other.keys.iter().any(|key| member.keys.contains(key)));
-            !is_same_key || merged.members[*index].name != member.name
+            // A published node keeps its index against a pending one.
+            let is_kept = merged.members[*index].keys.last() == member.keys.last();
+            !(is_same_key || is_kept) || merged.members[*index].name != member.name
         };
         let conflicting = (0..local.members.len()).filter(is_conflicting);
         let conflicting_names = conflicting.map(|index| local.members[index].name.clone()).collect();

@@ -137,30 +137,93 @@ fn sign_branches(base: &Path, change_index: usize) -> [Vec<Record>; 2] {
 
 #[test]
 fn relayed_pages_give_a_node_every_change_that_it_has_missed() {
-    check_relayed_changes(0..6);
+    let (base, _operator) = create_fleet();
+    (0..6).for_each(|change_index| check_relayed_changes(change_index, sign_branches(base.path(), change_index)));
+}
+
+/// As [`sign_branches`]. `are_published` tells which of the two copies has then been published.
+fn sign_published_branches(base: &Path, change_index: usize, are_published: [bool; 2]) -> [Vec<Record>; 2] {
+    [(1..2, are_published[0]), (2..6, are_published[1])].map(|(variants, is_published)| {
+        let (_directory, mut operator) = copy_directory(base);
+        variants.for_each(|variant| make_change(&mut operator, change_index, variant));
+        if is_published {
+            operator.mark_published().unwrap();
+        }
+        operator.list_records()
+    })
 }
 
 #[test]
-#[should_panic(expected = "the node lacks change 6")]
-fn node_gets_a_missed_kind_whose_index_is_contested() {
-    check_relayed_changes(6..7);
+fn node_gets_a_missed_kind_or_enrolment_whose_index_is_contested() {
+    let (base, _operator) = create_fleet();
+    for change_index in [6, 7] {
+        for are_published in [[true, false], [true, true], [false, true]] {
+            check_relayed_changes(change_index, sign_published_branches(base.path(), change_index, are_published));
+        }
+    }
 }
 
+/// A known issue. Pages of releases up to 0.3.0 are likewise withheld.
 #[test]
 #[should_panic(expected = "the node lacks change 7")]
-fn node_gets_a_missed_enrolment_whose_index_is_contested() {
-    check_relayed_changes(7..8);
+fn node_gets_a_missed_page_whose_contested_index_neither_copy_has_published() {
+    let (base, _operator) = create_fleet();
+    check_relayed_changes(7, sign_branches(base.path(), 7));
 }
 
-fn check_relayed_changes(change_indexes: std::ops::Range<usize>) {
+fn check_relayed_changes(change_index: usize, [current, backup]: [Vec<Record>; 2]) {
+    let station = merge_records([current, backup.clone()].concat());
+    let robot = merge_records([backup, station.list_relayed_pages()].concat());
+    let [robot, station] = [robot, station].map(|pages| pages.to_manifest().unwrap());
+    assert_eq!(robot.list_changes(&station), Vec::<String>::new(), "the node lacks change {change_index}");
+    assert_eq!(robot.to_fleet().unwrap().model, station.to_fleet().unwrap().model);
+}
+
+/// Returns the name at the index that change 6 or 7 gives to the first kind or node that it adds.
+fn get_contested_name(pages: &HeldPages, change_index: usize) -> String {
+    let fleet = pages.to_manifest().unwrap().to_fleet().unwrap();
+    if change_index == 6 { fleet.model.kinds[1].name.clone() } else { fleet.nodes[3].name.clone() }
+}
+
+#[test]
+fn published_node_or_kind_keeps_its_index_in_any_order_and_through_a_pull() {
     let (base, _operator) = create_fleet();
-    for change_index in change_indexes {
-        let [current, backup] = sign_branches(base.path(), change_index);
-        let station = merge_records([current, backup.clone()].concat());
-        let robot = merge_records([backup, station.list_relayed_pages()].concat());
-        let changes = robot.to_manifest().unwrap().list_changes(&station.to_manifest().unwrap());
-        assert_eq!(changes, Vec::<String>::new(), "the node lacks change {change_index}");
+    for (change_index, prefix) in [(6, "kind"), (7, "robot")] {
+        for (are_published, variant) in [([true, false], 1), ([true, true], 1), ([false, true], 2)] {
+            let expected = format!("{prefix}-{variant}");
+            let [lower, higher] = sign_published_branches(base.path(), change_index, are_published);
+            for (first, second) in [(&lower, &higher), (&higher, &lower)] {
+                let pages = merge_records(merge_records(first.clone()).iter().chain(second).cloned());
+                assert_eq!(get_contested_name(&pages, change_index), expected, "are_published {are_published:?}");
+                if are_published == [true, true] {
+                    continue;
+                }
+                let (directory, _) = copy_directory(base.path());
+                drop(Operator::pull_records(directory.path(), first.clone()).unwrap());
+                let (pulled, report) = Operator::pull_records(directory.path(), second.clone()).unwrap();
+                assert_eq!(get_contested_name(&merge_records(pulled.list_records()), change_index), expected);
+                assert!(!report.conflicting_names.contains(&expected), "{report:?}");
+                pulled.check_descent(&pages).unwrap();
+            }
+        }
     }
+}
+
+#[test]
+fn publication_survives_later_changes_and_is_signed_once() {
+    let (base, mut operator) = create_fleet();
+    let (_directory, mut backup) = copy_directory(base.path());
+    operator.mark_published().unwrap();
+    let published = operator.list_records();
+    [0, 1, 2, 5].into_iter().for_each(|change_index| make_change(&mut operator, change_index, 1));
+    let changed = operator.list_records();
+    operator.mark_published().unwrap();
+    assert!(operator.list_records() == changed);
+    [2, 2, 5, 5]
+        .into_iter()
+        .zip(1..)
+        .for_each(|(change_index, variant)| make_change(&mut backup, change_index, variant));
+    assert!(!merge_records([published, backup.list_records()].concat()).to_manifest().unwrap().mark_published());
 }
 
 #[test]

@@ -276,9 +276,10 @@ fn page_encoding_is_frozen() {
     let actual: Vec<_> =
         sections.map(|(section, pages)| format!("{} {}", section as u8, hex::encode(&pages[0]))).collect();
     let expected = [
-        "1 0a0d0a016e10021a017822016b2803",
+        // Releases up to 0.3.0 lack `3801` here and `3001` below, which mark the entry as pending, and ignore those fields.
+        "1 0a0f0a016e10021a017822016b28033801",
         // The first release ends this page before `5003`, which is `header_format` 3, and ignores that field.
-        "2 08011002180a22180a047363616e11000000000000f03f19000000000020ac405003",
+        "2 08011002180a221a0a047363616e11000000000000f03f19000000000020ac4030015003",
         "3 0a090a0169100418052006",
         "5 0a170a0161120a0a08000002000104000312060a0200001001",
         "4 080112100882897a180125000008412d0ad7a33b1a09e0a712b1ea01000100",

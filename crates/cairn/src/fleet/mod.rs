@@ -111,7 +111,7 @@ pub fn run_command(Arguments { directory: FleetDirectory { path }, command }: Ar
         Command::Diff(connection) => show_differences(&Operator::open(&path)?, &connection)?,
         Command::Publish { manifest_only, connection } => {
             let publish = if manifest_only { station::publish_manifest } else { station::publish_directory };
-            publish(&Operator::open(&path)?, &connection)?;
+            publish(&mut Operator::open(&path)?, &connection)?;
         }
         Command::Pull(connection) => station::pull_directory(&path, &connection)?,
         Command::InitDisk { bundle_directory } => {

@@ -119,18 +119,20 @@ pub fn confirm_number(document: &str, sent_number: u64, number_in_force: u64) ->
 }
 
 /// Leaves a plan that is signed but withheld where it is.
-pub fn publish_manifest(operator: &Operator, connection: &Connection) -> Result<()> {
+pub fn publish_manifest(operator: &mut Operator, connection: &Connection) -> Result<()> {
     connection.run_requests(Scope::Admin, async |client| {
-        let status =
-            Recipient::connect(client, operator, true).await?.send_records(&operator.list_manifest_records()).await?;
+        let recipient = Recipient::connect(client, operator, true).await?;
+        operator.mark_published()?;
+        let status = recipient.send_records(&operator.list_manifest_records()).await?;
         confirm_number("manifest", operator.get_manifest_number(), status.manifest_number)?;
         print_line(format!("Manifest {} is in force at {:?}.", status.manifest_number, status.node))
     })
 }
 
-pub fn publish_directory(operator: &Operator, connection: &Connection) -> Result<()> {
+pub fn publish_directory(operator: &mut Operator, connection: &Connection) -> Result<()> {
     connection.run_requests(Scope::Admin, async |client| {
         let recipient = Recipient::connect(client, operator, true).await?;
+        operator.mark_published()?;
         let status = recipient.send_records(&operator.list_records()).await?;
         let (manifest_number, plan_number) = (operator.get_manifest_number(), operator.get_plan_number());
         confirm_number("manifest", manifest_number, status.manifest_number)?;

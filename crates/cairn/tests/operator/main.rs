@@ -1,5 +1,6 @@
 //! The operator's commands, on real processes.
 
+mod admission;
 mod areas;
 mod choice;
 mod files;

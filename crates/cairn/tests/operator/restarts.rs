@@ -6,19 +6,19 @@ use jiff::Timestamp;
 
 use crate::workspace::{NodeProcess, Workspace, allocate_addresses};
 
-fn enrol_node(workspace: &Workspace, name: &str, role: &str) {
+pub fn enrol_node(workspace: &Workspace, name: &str, role: &str) {
     let [[link, api]] = allocate_addresses();
     workspace
         .run_command(&format!("fleet add {name} --role {role} --storage-gb 0.1 --address {link} --api-listen {api}"));
 }
 
-fn sign_plan(workspace: &Workspace, pairs: &[&str]) {
+pub fn sign_plan(workspace: &Workspace, pairs: &[&str]) {
     workspace.write_plan(pairs, 7 * 86_400);
     workspace.run_command(&format!("plan publish contacts.csv --start {} --offline", Timestamp::now()));
 }
 
 /// Returns `north`, whose bundle lists no other node, and `south` and `rover`, which it has learned of since.
-fn start_fleet(workspace: &Workspace) -> [NodeProcess; 3] {
+pub fn start_fleet(workspace: &Workspace) -> [NodeProcess; 3] {
     workspace.run_command("fleet init");
     enrol_node(workspace, "north", "station");
     let north = workspace.install_bundle("north");
@@ -29,7 +29,7 @@ fn start_fleet(workspace: &Workspace) -> [NodeProcess; 3] {
     [north, workspace.install_bundle("south"), workspace.install_bundle("rover")]
 }
 
-fn replace_disk(workspace: &Workspace, node: &str) {
+pub fn replace_disk(workspace: &Workspace, node: &str) {
     fs::remove_dir_all(workspace.0.path().join(node).join("data")).unwrap();
     workspace.run_command(&format!("fleet init-disk {node}"));
 }
@@ -67,15 +67,16 @@ fn start_releases_nothing_on_the_receipt_of_a_station_that_was_revoked_since_the
     assert_eq!((&status["counters"]["released_count"], &status["backlog"]["count"]), (&0.into(), &1.into()));
 }
 
-/// Stops `north`, and gives it a new disk and the bundle of its enrolment.
-fn reset_north(workspace: &Workspace, north: NodeProcess) {
-    workspace.wait_until("north", "status", |_| workspace.0.path().join("north/received.records").exists());
-    drop(north);
-    fs::remove_file(workspace.0.path().join("north/received.records")).unwrap();
-    replace_disk(workspace, "north");
+/// Stops `process`, and gives its `node` a new disk and the bundle of its enrolment.
+pub fn reset_node(workspace: &Workspace, node: &str, process: NodeProcess) {
+    let received_path = workspace.0.path().join(node).join("received.records");
+    workspace.wait_until(node, "status", |_| received_path.exists());
+    drop(process);
+    fs::remove_file(received_path).unwrap();
+    replace_disk(workspace, node);
 }
 
-fn count_nodes(fleet_status: &serde_json::Value) -> Option<usize> {
+pub fn count_nodes(fleet_status: &serde_json::Value) -> Option<usize> {
     fleet_status["nodes"].as_array().map(Vec::len)
 }
 
@@ -83,7 +84,7 @@ fn count_nodes(fleet_status: &serde_json::Value) -> Option<usize> {
 fn station_with_a_new_disk_and_the_bundle_of_its_enrolment_learns_of_later_peers() {
     let workspace = Workspace::new();
     let [north, south, _rover] = start_fleet(&workspace);
-    reset_north(&workspace, north);
+    reset_node(&workspace, "north", north);
     drop(south);
     let _north = workspace.start_node("north");
     // The robot dials it during their permanent contact.
@@ -101,7 +102,7 @@ fn station_with_a_new_disk_and_the_bundle_of_its_enrolment_recovers_from_a_later
     let id = workspace.put_observation("rover", Timestamp::now());
     workspace.wait_until_saved("rover", &id);
     drop(rover);
-    reset_north(&workspace, north);
+    reset_node(&workspace, "north", north);
     let _north = workspace.start_node("north");
     workspace.wait_until_saved("north", &id);
 }

@@ -10,7 +10,10 @@ use anyhow::Result;
 use cairn_model::record::Record;
 use prost::Message;
 
-use super::{ListPage, MEMBERS_PER_PAGE, Manifest, MemberEntry, Retraction, RetractionEntry, SettingsPage};
+use super::{
+    KindEntry, ListPage, MEMBERS_PER_PAGE, Manifest, MemberEntry, Publication, Retraction, RetractionEntry,
+    SettingsPage,
+};
 use crate::fleet::pages::{Section, get_page_index};
 
 /// Which of two different values wins if the first release has signed both, so that neither has a change number: that
@@ -39,7 +42,7 @@ impl Manifest {
 
     /// Adds the entries and the later values of a superseded `page`, and returns whether there were any. Pages of members
     /// must be merged in the order of their indexes. Where both have given one node index to different nodes, a page of
-    /// members wins.
+    /// members wins, unless its node [yields](Publication::yields_to).
     pub fn merge_page(&mut self, page: &Record) -> Result<bool> {
         let precedence = Precedence::Own;
         Ok(match Section::from_key(page.key) {
@@ -64,21 +67,27 @@ impl Manifest {
         })
     }
 
-    /// Returns the indexes that `page`, if it is a page of members, gives to other nodes than this manifest does.
+    /// Returns the indexes that `page`, if it is a page of members, gives to other nodes than this manifest does, and whose
+    /// [`Publication`] does not tell which is in service.
     pub fn list_contested_indexes(&self, page: &Record) -> Vec<u32> {
         let is_members_page = Section::from_key(page.key) == Some(Section::Members);
         let list = is_members_page.then(|| ListPage::decode(page.body()).ok()).flatten().unwrap_or_default();
         let members = self.members.iter().zip(0..).skip(usize::from(get_page_index(page.key)) * MEMBERS_PER_PAGE);
         let pairs = members.zip(&list.entries);
-        pairs.filter(|((own, _), other)| own.is_other_node(other)).map(|((_, index), _)| index).collect()
+        let contested = pairs.filter(|((own, _), other)| {
+            own.is_other_node(other) && !other.publication().is_relayed_beside(own.publication())
+        });
+        contested.map(|((_, index), _)| index).collect()
     }
 
-    /// Returns whether `page` gives an index to another node or kind than this manifest does, or retracts a period that names
-    /// its source only by one of `contested_indexes`.
+    /// Returns whether `page` contests the index of a node or kind, as in [`Self::list_contested_indexes`], or retracts a
+    /// period that names its source only by one of `contested_indexes`.
     pub fn has_index_clash(&self, page: &Record, contested_indexes: &[u32]) -> bool {
         match Section::from_key(page.key) {
             Some(Section::Settings) => SettingsPage::decode(page.body()).is_ok_and(|settings| {
-                self.settings.kinds.iter().zip(&settings.kinds).any(|(own, other)| own.name != other.name)
+                self.settings.kinds.iter().zip(&settings.kinds).any(|(own, other)| {
+                    own.name != other.name && !other.publication().is_relayed_beside(own.publication())
+                })
             }),
             Some(Section::Retractions) => ListPage::<RetractionEntry>::decode(page.body()).is_ok_and(|list| {
                 let mut periods = list.entries.iter().filter(|entry| entry.start_at < entry.end_at);
@@ -136,7 +145,11 @@ impl SettingsPage {
         self.header_format = self.header_format.max(other.header_format);
         let mut lacks_kind = false;
         for entry in &other.kinds {
-            match self.kinds.iter_mut().find(|own| own.name == entry.name) {
+            let mut own = self.kinds.iter_mut().find(|own| own.name == entry.name);
+            if let Some(own) = own.as_mut().filter(|own| own.publication < entry.publication) {
+                (own.publication, is_changed) = (entry.publication, true);
+            }
+            match own {
                 None => {
                     self.kinds.push(entry.clone());
                     lacks_kind = true;
@@ -145,10 +158,13 @@ impl SettingsPage {
                     if !own.has_same_values(entry)
                         && precedence.selects_other(
                             (own.change_number, own.encode_to_vec()),
-                            (entry.change_number, entry.encode_to_vec()),
+                            (
+                                entry.change_number,
+                                KindEntry { publication: own.publication, ..entry.clone() }.encode_to_vec(),
+                            ),
                         ) =>
                 {
-                    *own = entry.clone();
+                    *own = KindEntry { publication: own.publication, ..entry.clone() };
                     is_changed = true;
                 }
                 Some(own) if precedence == Precedence::Other && own.has_same_values(entry) => {
@@ -161,6 +177,8 @@ impl SettingsPage {
             // A kind's index is its `KindId`, so the kinds that were in force keep their indexes.
             self.kinds.sort_by_key(|own| other.kinds.iter().take_while(|entry| entry.name != own.name).count());
         }
+        // The sort is stable. A pending kind yields its index to any other.
+        self.kinds.sort_by_key(|kind| kind.publication() == Publication::Pending);
         is_changed || lacks_kind
     }
 }
@@ -184,11 +202,13 @@ impl MemberEntry {
         let has_all_keys = other.keys.iter().all(|key| self.keys.contains(key));
         if self.is_other_node(&other) {
             // Two nodes were enrolled with this index. A manifest that has the other's keys has already won.
-            let loser = if has_all_keys { other } else { std::mem::replace(self, other) };
+            let keeps_index = has_all_keys || other.publication().yields_to(self.publication());
+            let loser = if keeps_index { other } else { std::mem::replace(self, other) };
             self.displace_node(loser);
             return *self != previous;
         }
         self.add_displaced(&other);
+        self.publication = self.publication.max(other.publication);
         if precedence == Precedence::Other {
             self.merge_change_numbers(&other);
         }

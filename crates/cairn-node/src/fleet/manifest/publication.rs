@@ -1,0 +1,43 @@
+//! Whether the operator has published a node or a kind.
+//!
+//! Each signed change reaches the bundles at once, and can enter the fleet from there. If the operator's directory is then
+//! lost, its successor gives the same index to another node or kind. The one that was published is in service, and keeps it.
+
+use super::Manifest;
+
+/// Of two states of one entry, the greater is the later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, prost::Enumeration)]
+#[repr(i32)]
+pub enum Publication {
+    /// A release up to 0.3.0 has added the entry.
+    Unknown = 0,
+    Pending = 1,
+    /// A station's manifest had nothing that the directory lacked, and `fleet publish` went on to send the entry there.
+    Published = 2,
+}
+
+impl Publication {
+    /// Returns whether an entry in this state loses its index to one in state `other`, whatever the versions of their pages.
+    pub fn yields_to(self, other: Self) -> bool {
+        self == Self::Pending && other != Self::Pending
+    }
+
+    /// Returns whether an entry in this state, in a superseded page, can spread although the current page gives its index to
+    /// one in state `current`. Otherwise it would take the index without evidence that it ever was in force.
+    pub fn is_relayed_beside(self, current: Self) -> bool {
+        self == Self::Published || self.yields_to(current) || current.yields_to(self)
+    }
+}
+
+impl Manifest {
+    /// Marks each pending node and kind as published, and returns whether there was any.
+    pub fn mark_published(&mut self) -> bool {
+        let members = self.members.iter_mut().map(|member| &mut member.publication);
+        let states = members.chain(self.settings.kinds.iter_mut().map(|kind| &mut kind.publication));
+        let mut is_changed = false;
+        for state in states.filter(|state| **state == i32::from(Publication::Pending)) {
+            (*state, is_changed) = (Publication::Published.into(), true);
+        }
+        is_changed
+    }
+}

@@ -1,0 +1,226 @@
+//! Which peers a node admits that its manifest does not list.
+
+use std::fs;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use jiff::Timestamp;
+use serde_json::Value;
+
+use crate::restarts::{count_nodes, enrol_node, replace_disk, reset_node, sign_plan, start_fleet};
+use crate::workspace::{NodeProcess, Workspace, allocate_addresses};
+
+fn has_link(status: &Value, peer: &str) -> bool {
+    status["open_links"].to_string().contains(peer)
+}
+
+fn is_refused(status: &Value) -> bool {
+    status["warnings"].to_string().contains("is not in the manifest")
+}
+
+/// Returns `north`, at `north_address`, and `south`, once both list their archives. Their bundles list no other node.
+fn start_stations(workspace: &Workspace) -> ([NodeProcess; 2], SocketAddr) {
+    let [[north_address, api]] = allocate_addresses();
+    workspace.run_command("fleet init");
+    workspace.run_command(&format!(
+        "fleet add north --role station --storage-gb 0.1 --address {north_address} --api-listen {api}"
+    ));
+    enrol_node(workspace, "south", "station");
+    sign_plan(workspace, &["north,south"]);
+    let stations = ["north", "south"].map(|name| workspace.install_bundle(name));
+    workspace.wait_until("north", "status", |status| status["catching_up"] == false);
+    (stations, north_address.parse().unwrap())
+}
+
+#[test]
+fn stations_with_new_disks_that_have_linked_admit_a_later_robot() {
+    let workspace = Workspace::new();
+    let (stations, _) = start_stations(&workspace);
+    enrol_node(&workspace, "rover", "robot");
+    sign_plan(&workspace, &["north,south", "rover,north"]);
+    workspace.run_command("fleet publish --config north");
+    drop(stations);
+    let _stations = ["north", "south"].map(|name| {
+        let _ = fs::remove_file(workspace.0.path().join(name).join("received.records"));
+        replace_disk(&workspace, name);
+        workspace.start_node(name)
+    });
+    workspace.wait_until("north", "status", |status| has_link(status, "south"));
+    let _rover = workspace.install_bundle("rover");
+    workspace.wait_until_saved("rover", &workspace.put_observation("rover", Timestamp::now()));
+}
+
+#[test]
+fn unpublished_node_does_not_enrol_itself_at_a_station_without_links() {
+    for role in ["robot", "satellite"] {
+        let workspace = Workspace::new();
+        workspace.run_command("fleet init");
+        enrol_node(&workspace, "north", "station");
+        let _north = workspace.install_bundle("north");
+        enrol_node(&workspace, "spare", role);
+        let _spare = workspace.install_bundle("spare");
+        workspace.wait_until("spare", "status", is_refused);
+        assert_eq!(count_nodes(&workspace.request_json("north", "status --fleet")), Some(1), "role {role}");
+    }
+}
+
+/// As a robot whose enrolment release 0.3.0 has published, `rover` has no entry that is marked as published.
+#[test]
+fn station_with_a_new_disk_admits_a_robot_that_has_been_in_service_without_a_publication() {
+    let workspace = Workspace::new();
+    workspace.run_command("fleet init");
+    enrol_node(&workspace, "north", "station");
+    enrol_node(&workspace, "south", "station");
+    let north = workspace.install_bundle("north");
+    enrol_node(&workspace, "rover", "robot");
+    sign_plan(&workspace, &["north,south", "rover,south"]);
+    let [south, _rover] = ["south", "rover"].map(|name| workspace.install_bundle(name));
+    let id = workspace.put_observation("rover", Timestamp::now());
+    workspace.wait_until_saved("rover", &id);
+    drop(south);
+    reset_node(&workspace, "north", north);
+    let _north = workspace.start_node("north");
+    workspace.wait_until("north", "status", |status| has_link(status, "rover"));
+}
+
+#[test]
+fn station_with_the_manifest_of_an_old_backup_admits_a_published_robot_with_older_pages() {
+    let workspace = Workspace::new();
+    workspace.run_command("fleet init");
+    enrol_node(&workspace, "north", "station");
+    let [manifest_path, bundle_path] =
+        ["fleet", "north"].map(|name| workspace.0.path().join(name).join("manifest.records"));
+    let backup = fs::read(&manifest_path).unwrap();
+    let north = workspace.install_bundle("north");
+    enrol_node(&workspace, "rover", "robot");
+    workspace.run_command("fleet publish --config north");
+    fs::rename(workspace.0.path().join("fleet/bundles/rover"), workspace.0.path().join("rover")).unwrap();
+    reset_node(&workspace, "north", north);
+    fs::remove_file(&manifest_path).unwrap();
+    fs::write(&manifest_path, backup).unwrap();
+    (1..5).for_each(|port| _ = workspace.run_command(&format!("fleet set-address north 127.0.0.1:{port}")));
+    fs::rename(&manifest_path, bundle_path).unwrap();
+    let _nodes = ["north", "rover"].map(|name| workspace.start_node(name));
+    workspace.wait_until("north", "status --fleet", |status| count_nodes(status) == Some(2));
+}
+
+/// Forwards datagrams between `target` and one other node. While `is_blocking`, only the beacons and the handshakes of that
+/// node pass. It ends once the caller has dropped `is_blocking`.
+fn start_proxy(target: SocketAddr, is_blocking: &Arc<AtomicBool>) -> SocketAddr {
+    const MAX_BEACON_BYTES: usize = 16;
+    const LONG_HEADER_BIT: u8 = 0x80;
+    let (socket, is_blocking) = (UdpSocket::bind((target.ip(), 0)).unwrap(), Arc::downgrade(is_blocking));
+    socket.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+    let address = socket.local_addr().unwrap();
+    std::thread::spawn(move || {
+        let (mut datagram, mut client) = ([0; 1500], None);
+        while let Some(is_blocking) = is_blocking.upgrade() {
+            let Ok((length, source)) = socket.recv_from(&mut datagram) else { continue };
+            let destination = if source == target {
+                client
+            } else {
+                client = Some(source);
+                let is_link_packet = length > MAX_BEACON_BYTES && datagram[0] & LONG_HEADER_BIT == 0;
+                (!is_link_packet || !is_blocking.load(Ordering::Relaxed)).then_some(target)
+            };
+            destination.map(|destination| socket.send_to(&datagram[..length], destination));
+        }
+    });
+    address
+}
+
+#[test]
+fn station_lists_no_archive_while_an_unlisted_peer_may_be_in_service() {
+    let workspace = Workspace::new();
+    let ([_north, south], north_address) = start_stations(&workspace);
+    drop(south);
+    let is_blocking = Arc::new(AtomicBool::new(true));
+    workspace.run_command(&format!("fleet set-address north {}", start_proxy(north_address, &is_blocking)));
+    enrol_node(&workspace, "rover", "robot");
+    sign_plan(&workspace, &["rover,north"]);
+    let _rover = workspace.install_bundle("rover");
+    workspace.wait_until("north", "status", |status| status["catching_up"] == true);
+    assert!(workspace.request_json("north", "status")["warnings"].to_string().contains("node index 2"));
+    workspace.assert_refused("export --config north", "catching up");
+    // The answer shows that the robot has never been in service.
+    is_blocking.store(false, Ordering::Relaxed);
+    workspace.wait_until("north", "status", |status| status["catching_up"] == false);
+    assert_eq!(count_nodes(&workspace.request_json("north", "status --fleet")), Some(2));
+}
+
+/// Returns `north`, which has a new disk and the bundle of its enrolment, and `rover`, whose revocation only `south` has. That is
+/// stopped. The second result is the id of a capture after the cutoff.
+fn start_revoked_robot(workspace: &Workspace) -> ([NodeProcess; 2], String) {
+    let [north, south, rover] = start_fleet(workspace);
+    workspace.wait_until_saved("rover", &workspace.put_observation("rover", Timestamp::now()));
+    drop(rover);
+    reset_node(workspace, "north", north);
+    workspace.run_command(&format!("fleet revoke rover --cutoff {}", Timestamp::now()));
+    workspace.run_command("fleet publish --config south");
+    drop(south);
+    let nodes = ["north", "rover"].map(|name| workspace.start_node(name));
+    let id = workspace.put_observation("rover", Timestamp::now());
+    let is_held = || workspace.request_json("north", &format!("get {id}"))["state"].is_string();
+    workspace.wait_until("rover", "status", |status| is_held() || status["warnings"].to_string().contains("revoked"));
+    (nodes, id)
+}
+
+fn is_listed(workspace: &Workspace, station: &str, id: &str) -> bool {
+    workspace.write_file(
+        "area.geojson",
+        r#"{"type":"Polygon","coordinates":[[[20,68],[20.02,68],[20.02,68.02],[20,68.02],[20,68]]]}"#,
+    );
+    workspace.run_command(&format!("query --geometry area.geojson --all --json --config {station}")).contains(id)
+}
+
+/// A known issue, which no design avoids: neither node has any trace of the revocation.
+#[test]
+#[should_panic(expected = "north lists the capture of a revoked robot")]
+fn station_that_has_lost_a_revocation_refuses_the_robot() {
+    let workspace = Workspace::new();
+    let (_nodes, id) = start_revoked_robot(&workspace);
+    assert!(!is_listed(&workspace, "north", &id), "north lists the capture of a revoked robot");
+}
+
+#[test]
+fn lost_revocation_ends_the_link_and_hides_the_captures_once_it_arrives() {
+    let workspace = Workspace::new();
+    let (_nodes, id) = start_revoked_robot(&workspace);
+    assert_eq!(workspace.request_json("north", "status")["catching_up"], true);
+    let _south = workspace.start_node("south");
+    workspace.wait_until("north", "status", |status| status["catching_up"] == false);
+    assert!(!is_listed(&workspace, "north", &id) && !is_listed(&workspace, "south", &id));
+    workspace.wait_until("north", "status", |status| !has_link(status, "rover"));
+    workspace.wait_until("rover", "status", |status| status["warnings"].to_string().contains("is revoked"));
+    // The capture stays archived.
+    workspace.run_command("fleet revoke rover --undo");
+    workspace.run_command("fleet publish --config south");
+    workspace.wait_until("south", "status", |_| is_listed(&workspace, "south", &id));
+}
+
+/// A known issue, which no design avoids: neither node has an address of the other.
+#[test]
+#[should_panic(expected = "rover has no link")]
+fn robot_without_an_address_whose_bundle_lists_no_present_peer_links_after_a_disk_replacement() {
+    let workspace = Workspace::new();
+    let [[_, api]] = allocate_addresses();
+    workspace.run_command("fleet init");
+    enrol_node(&workspace, "north", "station");
+    workspace.run_command(&format!("fleet add rover --role robot --storage-gb 0.1 --api-listen {api}"));
+    let config = workspace.read_file("fleet/bundles/rover/node.toml");
+    assert!(config.contains(":0\""), "link.listen has a fixed port: {config}");
+    let [north, rover] = ["north", "rover"].map(|name| workspace.install_bundle(name));
+    enrol_node(&workspace, "south", "station");
+    sign_plan(&workspace, &["north,south", "rover,north", "rover,south"]);
+    workspace.run_command("fleet publish --config north");
+    let _south = workspace.install_bundle("south");
+    workspace.wait_until("rover", "status", |status| has_link(status, "south"));
+    drop(north);
+    reset_node(&workspace, "rover", rover);
+    let _rover = workspace.start_node("rover");
+    // Longer than the interval of sweeps.
+    std::thread::sleep(Duration::from_secs(12));
+    assert!(has_link(&workspace.request_json("rover", "status"), "south"), "rover has no link");
+}
