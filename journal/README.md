@@ -110,7 +110,6 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A watchdog that waits for a subscriber misses the next kill](ros-busy-watchdog-misses-kill.md)
 - [A bridge whose main thread hangs replaces the watchdog's mask](ros-hung-bridge-replaces-closed-mask.md)
 - [A restart or one error ended the wait for newer packs](restart-skips-unchecked-packs.md)
-- [Stations with new disks that link to each other refuse later robots (open)](linked-new-disks-refuse-all-robots.md)
 - [An import trusted an outdated index over zeroed segments](import-trusts-outdated-index.md)
 - [Longer dials delay a fast link with a high loss (open)](long-dials-delay-lossy-pass.md)
 - [Abandoned dials jammed a slow link for good](abandoned-dials-jam-slow-link.md)
@@ -352,6 +351,8 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [The undo of a revocation never reached a robot whose only peer was revoked](undone-revocation-cuts-off-robot.md)
 - [A lost sole copy raised no alert if its record's head was destroyed](unidentified-loss-raises-no-alert.md)
 - [A pack below the mount point](unmount-during-upload.md)
+- [Stations with new disks that linked to each other refused later robots](linked-new-disks-refuse-all-robots.md)
+- [A published page that clashed with an old backup waited for a pull](published-page-waits-for-pull.md)
 - [A robot that was never published enrolled itself, and locked out one in service](unpublished-robot-enrols-itself.md)
 - [An unquoted hexadecimal secret was logged in decimal](unquoted-secret-is-logged-in-decimal.md)
 - [A station that had not read its archive passed as whole](unread-archive-passes-as-whole.md)
