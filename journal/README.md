@@ -209,8 +209,8 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A station that restarts during two outages stays catching up](two-outages-prolong-catching-up.md)
 - [A wiped station was taken for a new one](wipe-looks-like-new-station.md)
 - [A capture or an upload evicted a possible last copy](capture-evicts-last-copy.md)
-- [A full robot refuses captures after two losses, until receipts arrive (open)](two-losses-refuse-captures.md)
-- [A robot refuses captures although a station holds its whole cache (open)](one-receipt-leaves-store-in-custody.md)
+- [A full robot refuses captures after two losses, until receipts arrive (partly open)](two-losses-refuse-captures.md)
+- [A robot refused captures although a station held its whole cache](one-receipt-leaves-store-in-custody.md)
 - [A robot evicted a last copy while the news of its loss was on the link](eviction-precedes-announced-loss.md)
 - [Robots wasted the route of an observation that was then lost](robots-waste-last-route.md)
 - [An upload that the second satellite lost never crossed a lasting crosslink again](lasting-crosslink-never-resends.md)

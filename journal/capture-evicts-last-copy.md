@@ -17,5 +17,5 @@ That station may have been wiped too, but no news of that has arrived. Keeping t
 and on real processes `tests/cases/capture_evicts_old_last_copies.py`.
 
 **Cost.** After two stations' losses, a full robot refuses captures, and a full satellite uploads, until the first receipts for its cache arrive, which is normally at its next pass or station.
-Testing found [a refusal that needs a second station to end](one-receipt-leaves-store-in-custody.md), and [refusals after old revocations](two-losses-refuse-captures.md).
+Testing found [a refusal that needed a second station to end](one-receipt-leaves-store-in-custody.md), and [refusals after old revocations](two-losses-refuse-captures.md).
 In six simulated scenarios with repeated wipes, at eight run seeds, this raised the refused captures from 221 to 264. Recognizing wipes had raised them from 142.

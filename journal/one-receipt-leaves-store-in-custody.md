@@ -1,14 +1,20 @@
-# A robot refuses captures although a station holds its whole cache (open)
+# A robot refused captures although a station held its whole cache
 
 Found by a tester of the [fix for evicted last copies](capture-evicts-last-copy.md), a model, on real processes. 0.3.0 does not have it.
 
 **How it showed.** Two of three stations were revoked. The third held everything, and a full robot stayed in contact with it for six cycles. The robot accepted 2 of 12 puts.
 
-**Cause.** The news of a loss travels ahead of receipts, so the whole cache enters custody as copies without a known holder. The limit of half the store applies only on entry,
-and only a second receipt releases a copy. That fix widened the bug from copies under 8 cycles old to all.
+**Cause.** The news of a loss travels ahead of receipts, so the whole cache enters custody as copies without a known holder. The limit of half the store applied only on entry,
+and only a second receipt released a copy. That fix widened the bug from copies under 8 cycles old to all.
 
-**Attempt.** A put that had no other space moved others' copies back to the cache, down to half of the store, if a station that had been heard from since the latest loss had receipted them.
-A full satellite has that rule. It passed a unit test, but changed nothing on real processes, probably because it needs that station's health record, which satellites do not announce to robots. It was not kept.
-Without that condition, a capture would evict copies that a wiped, silent station has receipted. That variant has not been measured.
+**Fix.** A put that has no other space displaces others' copies in custody that a station is known to hold, and no more of them than it needs.
+A wiped station that stays down cannot void its receipts, so half of the store stays protected until the robot has a record that the holder signed after the latest loss, or for 16 cycles.
+The same run then accepts 12 of 12.
 
-**Test.** `tests/cases/one_receipt_leaves_store_in_custody.py`, which is expected to fail.
+**Attempt.** An earlier variant displaced nothing without the holder's health record, which satellites do not announce to robots. It passed a unit test, and changed nothing on real processes.
+A receipt is as good a sign of life, and the first half needs none.
+
+**Tests.** In `tests/eviction/last_copies/captures.rs` of cairn-core: `one_receipt_after_the_news_frees_half_of_the_store_and_the_rest_once_its_station_is_heard_from`
+and `captures_displace_only_the_copies_that_the_remaining_station_has_receipted`.
+
+**Cost.** A displaced copy is lost if its one station loses its disk too before it has repaired the others.

@@ -347,6 +347,14 @@ impl Inventory {
         puts.map(|reservation| reservation.allocated_bytes).sum()
     }
 
+    /// Returns the space of the payloads that peers have been granted, including their stored ranges.
+    pub fn sum_download_bytes(&self) -> u64 {
+        let downloads = self.reservations.iter().filter(|(_, reservation)| reservation.sender.is_some());
+        let get_partial_bytes =
+            |alias| self.partials.get(alias).map_or(0, |it| get_allocated_bytes(it.item.size_bytes));
+        downloads.map(|(alias, reservation)| reservation.allocated_bytes + get_partial_bytes(alias)).sum()
+    }
+
     /// Returns the grant time and alias of each peer's reservation, in no particular order.
     pub fn list_downloads(&self) -> Vec<(Timestamp, Alias)> {
         let downloads = self.reservations.iter().filter(|(_, reservation)| reservation.sender.is_some());

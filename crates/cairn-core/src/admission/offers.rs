@@ -27,6 +27,8 @@ pub struct OfferLimits<'a> {
     pub declined: Option<&'a AliasSet>,
     /// The bytes of payloads and their frames that a download budget still allows.
     pub grantable_bytes: Option<u64>,
+    /// The space that further payloads may take. The last one may exceed it, so that no size is excluded.
+    pub reservable_bytes: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -135,9 +137,11 @@ pub fn compute_space_request<'a>(view: &OfferView, entries: &'a [OfferEntry]) ->
     let class = new_entries.iter().filter_map(|entry| get_eviction_class(entry, context.role)).min()?;
     new_entries.retain(|entry| get_eviction_class(entry, context.role) == Some(class));
     let sizes = new_entries.iter().map(|entry| inventory.get_needed_bytes(entry.alias(), entry.size_bytes));
-    let needed_bytes = sizes.clone().sum::<u64>() + reserved_bytes;
+    let max_bytes = view.limits.reservable_bytes.unwrap_or(u64::MAX);
+    let add_size = |total_bytes, size_bytes| total_bytes + if total_bytes < max_bytes { size_bytes } else { 0 };
+    let needed_bytes = sizes.clone().fold(0, add_size) + reserved_bytes;
     let min_bytes = sizes.min()? + reserved_bytes;
-    (needed_bytes > inventory.get_free_bytes()).then_some(SpaceRequest {
+    (needed_bytes > inventory.get_free_bytes() && max_bytes > 0).then_some(SpaceRequest {
         needed_bytes,
         min_bytes,
         class,
@@ -210,6 +214,7 @@ pub fn decide_offer(view: &OfferView, entry: &OfferEntry) -> OfferDecision {
     }
     if needed_bytes > inventory.get_free_bytes().saturating_sub(view.limits.reserved_bytes)
         || (needs_surplus && needed_bytes > get_surplus_bytes(inventory))
+        || (needed_bytes > 0 && view.limits.reservable_bytes == Some(0))
     {
         return OfferDecision::NoSpace;
     }
@@ -222,6 +227,7 @@ pub fn decide_offer(view: &OfferView, entry: &OfferEntry) -> OfferDecision {
 /// Returns the size below which a payload may still be granted after the refusal of `entry`, evictions included.
 pub fn compute_size_limit(view: &OfferView, eviction: &Eviction, entry: &OfferEntry) -> u64 {
     let limit_bytes = match get_eviction_class(entry, view.context.role) {
+        _ if view.limits.reservable_bytes == Some(0) => 0,
         Some(class) => {
             view.inventory.get_free_bytes() + eviction.get_evictable_bytes(class, view.context.now).unwrap_or(0)
         }

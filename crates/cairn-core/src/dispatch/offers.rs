@@ -121,6 +121,7 @@ fn answer_offer(
         if is_custody(entry, services.context.role) && (decision.is_grant() || status == OfferStatus::NoSpace) {
             services.admission.set_full(decision == OfferDecision::NoSpace);
         }
+        let needed_bytes = services.inventory.get_needed_bytes(entry.alias(), entry.size_bytes);
         match &decision {
             OfferDecision::Granted => {
                 services.inventory.reserve_space(entry.alias(), entry.size_bytes, Some(peer), now)
@@ -143,6 +144,7 @@ fn answer_offer(
             services.links[peer].receiver_mut().record_grant();
             let link_bytes = get_link_bytes(entry.range().len() as u32);
             limits.grantable_bytes = limits.grantable_bytes.map(|bytes| bytes - link_bytes);
+            limits.reservable_bytes = limits.reservable_bytes.map(|bytes| bytes.saturating_sub(needed_bytes));
         }
         if is_relay_offer(services, peer, entry, &decision)
             && services.robot_relay.offers.record_offer(&services.context, entry.alias())

@@ -1,5 +1,7 @@
 //! Copies that a station's loss puts at risk, at every hop and after a restart.
 
+mod captures;
+
 use std::sync::Arc;
 
 use cairn_model::alias::{AliasSet, StreamId};
@@ -261,24 +263,6 @@ fn downloads_from_a_satellite_after_the_news_leave_half_of_the_store_to_captures
     }
     robot.advance_clock(1000);
     assert_eq!(offer_item(&mut robot, SATELLITE, 11, Delivery), OfferStatus::Granted);
-}
-
-/// The sender offers as much as the store holds before any payload arrives.
-#[test]
-#[should_panic(expected = "downloads have put over half of the store in custody")]
-fn one_offer_after_the_news_leaves_half_of_the_store_to_captures() {
-    let mut robot = create_node(SECOND_ROBOT, SATELLITE);
-    report_wipes(&mut robot, SATELLITE, &[STATION, SECOND_STATION]);
-    let create_entry = |sequence| OfferEntry::new(create_alias(sequence), SIZE_BYTES, &(0..SIZE_BYTES), Delivery);
-    let offer = Offer { entries: (0..20).map(create_entry).collect(), ..Offer::default() };
-    robot.pass_message(SATELLITE, Message::Offer(offer));
-    let count_grants = |message: &Message| match message {
-        Message::Reply(reply) => reply.statuses().filter(|status| *status == OfferStatus::Granted).count(),
-        _ => 0,
-    };
-    let grant_count: usize = robot.sent.iter().map(count_grants).sum();
-    cache_items(&mut robot, SATELLITE, 0..grant_count as u32);
-    assert!(robot.list_custody().len() <= 11, "downloads have put over half of the store in custody");
 }
 
 #[test]
