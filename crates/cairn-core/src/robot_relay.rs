@@ -9,6 +9,7 @@
 //!    lists all again twice per cycle, because the hub may have lost some, and the robot evicted others.
 //! 3. The hub requests the needed ones that it lacks, and the robot sends them in the air time that its uploads leave.
 //! 4. The hub sends the robot needed copies until it has [`STOCK_COUNT`], so that its next uplinks are not idle either.
+//! 5. Both withdraw the copies that later receipts cover. The robot often brings those after its first list.
 //!
 //! Both also exchange all receipts, archive summaries and bookings, if those are few. Two robots only do steps 2 and 4.
 //! No message grows with the fleet or the archive. See journal/relay.md.
@@ -38,7 +39,9 @@ use crate::link::connection::{LONG_LINK_PERIOD_MS, Link, MAX_STREAM_COUNT};
 use crate::planner::score::get_reference_score;
 use crate::records::table::RecordTable;
 use crate::relay_offers::RelayOffers;
-use crate::relay_order::{EPOCHS_PER_CYCLE, RelayWindow, compute_age_cycles, create_relay_candidate};
+use crate::relay_order::{
+    EPOCHS_PER_CYCLE, RelayWindow, compute_age_cycles, compute_capture_deadline, create_relay_candidate,
+};
 use crate::timer::Timer;
 
 const REQUEST_LIFETIME_CYCLES: i64 = 8;
@@ -101,6 +104,16 @@ fn list_all_within<'a>(records: impl Iterator<Item = &'a Record>, mut max_bytes:
         (max_bytes >= 0.0).then(|| to_version(record))
     };
     records.map(to_entry).collect()
+}
+
+/// Withdraws the unoffered relays of `aliases` from `link`.
+fn withdraw_copies(context: &Context, link: &mut Link, aliases: &AliasSet) {
+    if !aliases.is_empty() {
+        link.scheduler_mut().withdraw(context.now, |transfer| {
+            matches!(transfer.priority.class, TransferClass::Replication | TransferClass::Spare)
+                && aliases.contains(transfer.item.alias)
+        });
+    }
 }
 
 fn compute_review_period_ms(item_count: u64) -> i64 {
@@ -228,6 +241,8 @@ struct LinkState {
     peer_copies: Option<AliasSet>,
     /// On a hub: the part of `peer_copies` without an answer. On a robot: what the hub has requested since the last poll.
     pending: AliasSet,
+    /// What the hub has requested, and has not reported as replicated since.
+    requested: AliasSet,
 }
 
 #[derive(Default)]
@@ -241,6 +256,8 @@ pub struct RobotRelay {
     has_running_target: bool,
     /// On a robot: that of the requests at its last list.
     window: RelayWindow,
+    /// On a robot: whether its last full list had at most [`STOCK_COUNT`] observations.
+    has_short_list: bool,
     /// On a robot: what hubs have reported as replicated, and what it has relayed to them. Both stay within the store.
     replicated: AliasSet,
     sent: AliasSet,
@@ -292,6 +309,7 @@ impl RobotRelay {
         state.timer = Timer::default();
         state.has_invitation = true;
         state.pending.insert_all(&requested);
+        state.requested.insert_all(&requested);
         Ok(())
     }
 
@@ -393,7 +411,14 @@ impl RobotRelay {
         if self.replicated.contains(item.alias) || self.disputed.contains(item.alias) {
             return Deadline::None;
         }
-        self.window.compute_deadline(compute_age_cycles(context, item))
+        let age_cycles = compute_age_cycles(context, item);
+        match self.window.compute_deadline(age_cycles) {
+            // In a large backlog, the older ones mostly lack only their receipts, and would fill every pass.
+            Deadline::None if self.has_short_list && self.window.has_reached_best_age(age_cycles) => {
+                compute_capture_deadline(context, item)
+            }
+            deadline => deadline,
+        }
     }
 
     /// Returns the candidate for an `item` that [`Self::poll_spare_copies`] has selected for `link`.
@@ -474,8 +499,12 @@ impl RobotRelay {
         if !std::mem::replace(&mut state.has_invitation, true) {
             link.send_urgent(Message::RelayNeed(RelayNeed { takes_records: true, ..RelayNeed::default() }));
         }
-        let listed = std::mem::take(&mut state.pending);
+        withdraw_copies(context, link, &view.replicated);
+        let mut listed = std::mem::take(&mut state.pending);
+        listed.insert_all(&state.requested.intersection(&view.replicated));
         if !listed.is_empty() {
+            state.requested.insert_all(&listed.difference(inventory.held()));
+            state.requested.remove_all(&view.replicated);
             link.send_bulk(Message::RelayNeed(view.answer_list(&listed, inventory.held())).into_bytes());
         }
         let peer_copies = state.peer_copies.as_ref()?;
@@ -515,13 +544,20 @@ impl RobotRelay {
             }
             let gained = inventory.held().difference(previous.as_ref().unwrap_or(&AliasSet::new()));
             let unlisted = select_recent(context, inventory, &self.offers, &gained, MAX_LISTED_COUNT);
+            if previous.is_none() {
+                self.has_short_list = unlisted.len() <= STOCK_COUNT;
+            }
             if previous.is_none() || !unlisted.is_empty() {
                 link.send_bulk(Message::Relaying(unlisted.to_encoded()).into_bytes());
                 state.listed.insert_all(&unlisted);
             }
         }
         if !is_peer_robot {
-            return Some(std::mem::take(&mut state.pending));
+            let replicated = state.requested.intersection(&self.replicated);
+            state.requested.remove_all(&replicated);
+            // A spare copy of custody repeats an upload.
+            withdraw_copies(context, link, &replicated.difference(inventory.custody()));
+            return Some(std::mem::take(&mut state.pending).difference(&replicated));
         }
         // This robot cannot tell which of its peer's copies are needed, and takes them to be as many as its own.
         let needed = state.listed.difference(&self.replicated);

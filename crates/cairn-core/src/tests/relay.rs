@@ -1,5 +1,7 @@
 //! Loading satellites that connect stations.
 
+mod robots;
+
 use std::sync::Arc;
 
 use cairn_model::alias::{Alias, AliasSet};

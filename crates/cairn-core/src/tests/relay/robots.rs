@@ -1,0 +1,108 @@
+//! Which copies cross a link between a robot and a hub, and in which order.
+
+use std::ops::Range;
+
+use super::*;
+
+/// More than the first offer of a link holds, so that the others wait in the queue.
+const ITEM_COUNT: u32 = 40;
+
+fn create_set(sequences: Range<u32>) -> AliasSet {
+    sequences.map(create_alias).collect()
+}
+
+/// Passes `node` a request for relays to [`SECOND_STATION`], which lacks observations of every age.
+fn request_relays(node: &mut Harness, peer: NodeId) {
+    let stations = vec![SECOND_STATION.0.into()];
+    let request =
+        RelayRequest { running_stations: stations.clone(), stations, max_lag_epochs: 40, ..Default::default() };
+    node.pass_record(peer, &sign_record(RecordKind::RELAY_REQUEST, 0, STATION, node.now as u64, &request));
+}
+
+/// Answers the offers of `node` until it makes no more, and returns their sequence numbers in order.
+fn drain_offers(node: &mut Harness, peer: NodeId) -> Vec<u32> {
+    let mut index = 0;
+    while let Some(message) = node.sent.get(index) {
+        if let Message::Offer(offer) = message {
+            let statuses = vec![OfferStatus::Held.into(); offer.entries.len()];
+            node.pass_message(peer, Message::Reply(Reply { statuses, ..Reply::default() }));
+        }
+        index += 1;
+    }
+    node.iter_offer_entries().map(|entry| entry.alias().sequence).collect()
+}
+
+/// Returns a satellite that holds `held`, after [`SECOND_ROBOT`] has listed `listed` and then, if `has_receipt`, brought
+/// the target's receipt for the first [`ITEM_COUNT`] observations.
+fn create_hub(held: Range<u32>, listed: Range<u32>, has_receipt: bool) -> Harness {
+    let mut satellite = Harness::new(SATELLITE);
+    satellite.config.storage_bytes = 1 << 30;
+    satellite.restart_node();
+    held.for_each(|sequence| satellite.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(STATION)));
+    satellite.open_link(SECOND_ROBOT);
+    request_relays(&mut satellite, SECOND_ROBOT);
+    satellite.pass_record(SECOND_ROBOT, &sign_incarnations(SECOND_STATION, 1, &[1], &[]));
+    satellite.pass_message(SECOND_ROBOT, Message::Relaying(create_set(listed).to_encoded()));
+    satellite.advance_clock(6000);
+    if has_receipt {
+        satellite.pass_record(SECOND_ROBOT, &sign_receipt(SECOND_STATION, 1, &Vec::from_iter(0..ITEM_COUNT)));
+    }
+    satellite.advance_clock(6000);
+    satellite
+}
+
+#[test]
+fn hub_withdraws_the_copies_whose_receipts_a_robot_brings_after_its_list() {
+    let [all, remaining] = [false, true].map(|has_receipt| {
+        let mut satellite = create_hub(0..ITEM_COUNT + 1, 0..0, has_receipt);
+        let early_count = satellite.list_offered().len();
+        drain_offers(&mut satellite, SECOND_ROBOT).split_off(early_count)
+    });
+    assert!(all.len() > 1, "{all:?}");
+    assert!(remaining.iter().all(|sequence| *sequence == ITEM_COUNT), "{remaining:?}");
+}
+
+#[test]
+fn hub_cancels_its_request_for_the_copies_whose_receipts_arrive_later() {
+    let satellite = create_hub(0..0, 0..ITEM_COUNT + 1, true);
+    let get_replicated = |message: &Message| match message {
+        Message::RelayNeed(need) => need.replicated.to_set().ok().filter(|set| !set.is_empty()),
+        _ => None,
+    };
+    assert_eq!(Vec::from_iter(satellite.sent.iter().filter_map(get_replicated)), [create_set(0..ITEM_COUNT)]);
+}
+
+/// Returns a robot that caches one observation of each age, all of which [`SATELLITE`] has requested.
+fn create_requested_robot(ages_cycles: &[i64]) -> Harness {
+    let mut robot = Harness::new(SECOND_ROBOT);
+    robot.config.storage_bytes = 1 << 30;
+    robot.restart_node();
+    for (sequence, age_cycles) in (0..).zip(ages_cycles) {
+        let item = Arc::new(Item { captured_at: START - age_cycles * CYCLE_MS, ..Item::clone(&create_item(sequence)) });
+        let (range, class) = (0..SIZE_BYTES, StorageClass::Cache);
+        robot.pass_event(Event::Stored { item, range, is_complete: true, class, sender: Some(SATELLITE) });
+    }
+    robot.open_link(SATELLITE);
+    request_relays(&mut robot, SATELLITE);
+    let requested = create_set(0..ages_cycles.len() as u32).to_encoded();
+    robot.pass_message(SATELLITE, Message::RelayNeed(RelayNeed { requested, ..RelayNeed::default() }));
+    robot.advance_clock(1000);
+    robot
+}
+
+#[test]
+fn robot_withdraws_the_copies_whose_request_the_hub_cancels() {
+    let mut robot = create_requested_robot(&[2; ITEM_COUNT as usize]);
+    let early_count = robot.list_offered().len();
+    assert!(early_count < ITEM_COUNT as usize);
+    let replicated = create_set(0..ITEM_COUNT).to_encoded();
+    robot.pass_message(SATELLITE, Message::RelayNeed(RelayNeed { replicated, ..RelayNeed::default() }));
+    robot.advance_clock(1000);
+    assert_eq!(drain_offers(&mut robot, SATELLITE).len(), early_count);
+}
+
+#[test]
+fn robot_with_a_small_backlog_relays_no_copy_ahead_of_a_much_older_one() {
+    let mut robot = create_requested_robot(&[0, 2, 4, 7]);
+    assert_eq!(drain_offers(&mut robot, SATELLITE), [3, 2, 1, 0]);
+}
