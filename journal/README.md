@@ -107,6 +107,8 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 
 Each says who found it, how it showed, its cause, its fix and its test.
 
+- [A robot's pass carried copies that every station had](robot-passes-carry-replicated-copies.md)
+- [A robot relayed its oldest copies last](robot-relays-old-copies-last.md)
 - [A watchdog that waits for a subscriber misses the next kill](ros-busy-watchdog-misses-kill.md)
 - [A bridge whose main thread hangs replaces the watchdog's mask](ros-hung-bridge-replaces-closed-mask.md)
 - [A restart or one error ended the wait for newer packs](restart-skips-unchecked-packs.md)
