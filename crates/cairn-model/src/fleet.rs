@@ -11,10 +11,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::Timestamp;
 use crate::alias::{Alias, StreamId};
+use crate::footprint::get_search_margin_m;
 use crate::grid::{Cell, Region, Resolution};
 use crate::item::Item;
 use crate::query_area::compute_search_region;
-use crate::shape::{Rasterizer, Shape};
+use crate::shape::{METRES_PER_DEGREE, Rasterizer, Shape};
 use crate::value::ValueModel;
 
 pub const MAX_NODE_COUNT: usize = 65_000;
@@ -206,11 +207,15 @@ impl Fleet {
         (0..self.nodes.len() as u16).map(NodeId).filter(move |node| self.get_role(*node) == Some(role))
     }
 
-    /// Returns the index of the named area that consists of exactly the cells of `region`.
+    /// Returns the index of the named area that consists of exactly the cells of `region`, with or without its margin.
     pub fn find_area(&self, region: &Region) -> Option<u32> {
         let (tile, mask) = region.tiles.first_key_value()?;
         let centre = tile.join(mask.iter().next()?).get_centre()?;
-        let matches = self.areas.iter_containing(centre).filter(|(_, area)| **area.get_region() == *region);
+        // The factor covers the curvature of the margin.
+        let lat_margin = 2.0 * get_search_margin_m(self.model.resolution) / METRES_PER_DEGREE;
+        let margin = Coord { x: (lat_margin / centre.y.to_radians().cos()).min(180.0), y: lat_margin };
+        let near = self.areas.iter_intersecting(Rect::new(centre - margin, centre + margin));
+        let matches = near.filter(|(_, area)| **area.get_region() == *region || **area.get_search_region() == *region);
         matches.map(|(index, _)| index).min()
     }
 }

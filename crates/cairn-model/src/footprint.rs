@@ -150,6 +150,17 @@ pub struct Footprint<'a> {
 }
 
 impl Footprint<'_> {
+    /// Checks that `outline`, if there is one, is valid and lies within `radius_m`.
+    pub fn validate_outline(&self) -> Result<(), FieldError> {
+        let Some(outline) = self.outline else { return Ok(()) };
+        outline.validate()?;
+        // The allowance keeps a receiver's rounding from refusing what the origin's accepted.
+        if self.radius_m < outline.compute_radius_m(self.position) - 0.5 {
+            return Err(FieldError::new("radius_m", self.radius_m, "does not contain the footprint"));
+        }
+        Ok(())
+    }
+
     pub fn to_shape(&self) -> Shape {
         self.outline.map_or_else(|| Shape::from_disc(self.position.to_coord(), self.radius_m), Outline::to_shape)
     }

@@ -7,7 +7,7 @@ use crate::Timestamp;
 use crate::alias::{Alias, StreamId};
 use crate::envelope::Envelope;
 use crate::fleet::Fleet;
-use crate::grid::Resolution;
+use crate::grid::{Coverage, Resolution};
 use crate::header_codec::{Summary, SummaryEncoder};
 use crate::header_message::{AliasWord, WORD_BITS};
 use crate::value::{KindId, KindSet};
@@ -74,10 +74,11 @@ impl HeaderEntry {
         })
     }
 
-    pub fn from_summary(summary: &Summary, resolution: Resolution) -> Self {
+    /// `touched_cells` is the result of [`Summary::compute_touched_cells`].
+    pub fn from_summary(summary: &Summary, touched_cells: &Coverage, resolution: Resolution) -> Self {
         Self {
             alias: summary.alias,
-            zone: Zone::for_cells(&summary.cells, resolution),
+            zone: Zone::for_cells(touched_cells, resolution),
             kind: summary.kind,
             captured_at: summary.captured_at,
             is_summary: true,

@@ -20,8 +20,10 @@
 //! 3. Per tile: `cell count << 2`, plus 2 if another tile follows and 1 if Δ tile does. Then the gaps between up to 43
 //!    cells, or a mask of 43 bytes, or nothing for all 343.
 //!
-//! Bytes 2 to 7 of the ids are in a field of their own, which release 0.3.0 skips.
+//! Two fields of their own, which release 0.3.0 skips, have bytes 2 to 7 of each id, and each footprint: Δ of twice
+//! `lat` plus 1 for an outline, Δ `lon`, the radius as above, and any outline as in a header.
 
+mod footprint_rows;
 mod header_rows;
 mod summary_rows;
 #[cfg(test)]
@@ -103,6 +105,9 @@ pub struct Part {
     /// In a part of summaries: six bytes for each row, or none.
     #[prost(bytes = "bytes", tag = "4")]
     id_suffixes: Bytes,
+    /// In a part of summaries: a footprint for each row, or none.
+    #[prost(bytes = "bytes", tag = "5")]
+    footprints: Bytes,
 }
 
 impl CompactBlock {
@@ -144,13 +149,10 @@ impl Part {
     pub fn from_summaries<'a>(summaries: impl IntoIterator<Item = &'a Summary>) -> Vec<Self> {
         let mut encoders: BTreeMap<_, SummaryEncoder> = BTreeMap::new();
         for summary in summaries {
-            encoders.entry((summary.kind, summary.get_id_prefix().is_some())).or_default().append_summary(summary);
+            let key = (summary.kind, summary.get_id_prefix().is_some(), summary.get_footprint().is_some());
+            encoders.entry(key).or_default().append_summary(summary);
         }
-        let build_part = |((kind, _), encoder): (_, SummaryEncoder)| {
-            let (rows, id_suffixes) = encoder.into_rows();
-            Self { id_suffixes: id_suffixes.into(), ..Self::new(kind, rows) }
-        };
-        encoders.into_iter().map(build_part).collect()
+        encoders.into_iter().map(|((kind, ..), encoder)| encoder.into_part(kind)).collect()
     }
 
     fn new(kind: KindId, rows: Vec<u8>) -> Self {
@@ -201,7 +203,7 @@ impl Part {
     /// Returns the rows of one of [`CompactBlock::summary_parts`].
     pub fn decode_summaries(&self, key: BlockKey, fleet: &Fleet) -> Result<SummaryDecoder<'_>, FieldError> {
         self.find_kind_name(fleet)?;
-        Ok(SummaryDecoder::new(&self.rows, &self.id_suffixes, key, KindId(self.kind as u8), fleet.model.resolution))
+        Ok(SummaryDecoder::new(self, key, fleet.model.resolution))
     }
 
     /// The hash covers the kind's name, so a node whose manifest numbers the kinds differently rejects the group.

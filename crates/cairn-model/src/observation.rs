@@ -209,14 +209,7 @@ impl Metadata {
     }
 
     fn validate_extension(&self) -> Result<(), FieldError> {
-        if let Some(outline) = &self.outline {
-            outline.validate()?;
-            // The allowance keeps a receiver's rounding from refusing what the origin's accepted.
-            let min_radius_m = outline.compute_radius_m(self.position) - 0.5;
-            if self.radius_m() < min_radius_m {
-                return Err(FieldError::new("radius_m", self.radius_m(), "does not contain the footprint"));
-            }
-        }
+        self.get_footprint().validate_outline()?;
         let id_count = self.supersedes.len();
         let refuse_ids = |reason| Err(FieldError::new("supersedes", format_args!("of {id_count} ids"), reason));
         if id_count > MAX_SUPERSEDED_COUNT {

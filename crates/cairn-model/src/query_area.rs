@@ -84,14 +84,6 @@ impl QueryArea {
         self
     }
 
-    /// Returns the cells of an intent for this ground. The planner knows a named area by its exact cells. Any other ground
-    /// gets a margin, because an observation can intersect it without covering one of its cells. So does a named area that
-    /// is too narrow for its cells to stand for it.
-    pub fn get_intent_region(&self, is_named: bool) -> &Arc<Region> {
-        let is_wide = self.search_region.count_cells() <= MAX_SEARCH_CELL_RATIO * self.region.count_cells();
-        if is_named && is_wide && self.region == self.inner_region { &self.region } else { &self.search_region }
-    }
-
     pub fn from_route(route: &Route, resolution: Resolution) -> Self {
         let area = Self::from_shape(route.shape().clone(), resolution);
         let mut region = route.compute_crossed_cells();

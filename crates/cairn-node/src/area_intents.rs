@@ -1,8 +1,7 @@
 //! Intents that name an area follow that area's polygon, and those that name kinds their indexes, through changes of the manifest.
 
 use cairn_core::driver::Intent;
-use cairn_model::fleet::Fleet;
-use cairn_model::query_area::QueryArea;
+use cairn_model::fleet::{Area, Fleet};
 use cairn_model::value::KindSet;
 
 /// Returns those of `intents` whose area has other cells in `fleet`, or whose kinds have other indexes, with those. An
@@ -11,8 +10,7 @@ pub(crate) fn list_moved_intents(intents: Vec<Intent>, fleet: &Fleet) -> Vec<Int
     let update_intent = |intent: Intent| {
         let document = serde_json::from_slice::<cairn_client::Intent>(&intent.document).ok()?;
         let area = fleet.areas.iter().find(|area| Some(&area.name) == document.area.as_ref());
-        let get_region = |area| QueryArea::from_area(area, fleet.model.resolution).get_intent_region(true).clone();
-        let region = area.map_or_else(|| intent.region.clone(), get_region);
+        let region = area.map_or(&intent.region, Area::get_search_region).clone();
         let find_kinds =
             |names: Vec<String>| names.iter().map(|name| fleet.model.find_kind(name)).collect::<Option<KindSet>>();
         let kinds = document.kinds.and_then(find_kinds).unwrap_or(intent.kinds);

@@ -22,7 +22,7 @@ use prost::Message as _;
 use crate::change::Change;
 use crate::error::Result;
 use crate::index::corrections::find_corrections;
-use crate::index::header_blocks::{BlockInsertion, find_block, visit_tile_summaries};
+use crate::index::header_blocks::{BlockInsertion, SummaryInsertion, find_block, visit_tile_summaries};
 use crate::index::headers::{HeaderChange, HeaderRows, find_envelopes_by_prefix, read_completeness};
 use crate::index::summaries::{find_latest_capture, list_recent_aliases};
 use crate::store::Store;
@@ -56,8 +56,8 @@ impl Insertion<'_> {
     }
 
     fn add_summary(&mut self, summary: Summary) {
-        let entry = HeaderEntry::from_summary(&summary, self.fleet.model.resolution);
-        self.blocks.entry(BlockKey::from_alias(entry.alias)).or_default().summaries.push((entry, summary));
+        let block = self.blocks.entry(BlockKey::from_alias(summary.alias)).or_default();
+        block.summaries.push(SummaryInsertion::new(summary, self.fleet.model.resolution));
     }
 
     fn add_group(&mut self, key: BlockKey, group: Group, bits: u64) {
@@ -122,7 +122,7 @@ impl Insertion<'_> {
             } else if fleet.model.is_distinct(Some(kind)) || !metadata.supersedes.is_empty() {
                 self.add_header(envelope);
                 own.extend((own_kind.is_some() && envelope.alias().stream.source() == own_node).then_some(envelope));
-            } else if let Some(summary) = Summary::from_item(&envelope.to_item(fleet)) {
+            } else if let Some(summary) = Summary::from_envelope(envelope, fleet) {
                 self.add_summary(summary);
             }
         }
@@ -250,11 +250,13 @@ impl Store {
         Ok(aliases)
     }
 
-    /// Passes each summary that covers a cell of `region` to `visit`.
+    /// Passes each summary that touches a cell of `region` to `visit`, and some others that have outlines.
     pub fn visit_summaries(&self, region: &Region, mut visit: impl FnMut(Summary)) -> Result<()> {
         let (fleet, tiles) = (self.volume().get_fleet(), Vec::from_iter(region.tiles.keys().copied()));
         let mut visit_match = |summary: Summary| {
-            if summary.cells.overlaps(region) {
+            if summary.cells.overlaps(region)
+                || summary.get_footprint().is_some_and(|footprint| footprint.outline.is_some())
+            {
                 visit(summary);
             }
         };

@@ -71,7 +71,7 @@ fn build_block(key: BlockKey, start_at: Timestamp, fleet: &Fleet) -> Result<Comp
         if fleet.model.is_distinct(fleet.model.find_kind(kind)) {
             headers.push(envelope);
         } else {
-            summaries.push(Summary::from_item(&envelope.to_item(fleet)).context("the fleet lacks a default kind")?);
+            summaries.push(Summary::from_envelope(&envelope, fleet).context("the fleet lacks a default kind")?);
         }
     }
     let mut block = CompactBlock::new(key);

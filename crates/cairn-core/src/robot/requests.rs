@@ -43,7 +43,8 @@ fn list_occupied_areas(services: &Services, intents: &Intents) -> Vec<OccupiedAr
         named.map(|(index, area)| OccupiedArea { index: Some(index), region: area.get_region().clone() }).collect();
     let cell = Cell::from_position(position, fleet.model.resolution);
     for region in intents.iter_withdrawn_regions().filter(|region| region.contains(cell)) {
-        if areas.iter().all(|area| area.region != *region) {
+        let index = fleet.find_area(region);
+        if areas.iter().all(|area| area.region != *region && (index.is_none() || area.index != index)) {
             areas.push(OccupiedArea { index: None, region: region.clone() });
         }
     }

@@ -69,12 +69,12 @@ impl HeaderRow {
 }
 
 /// Appends `value` without its trailing groups of three decimal zeros: a radius of 25 m, in millimetres, takes one byte.
-fn append_decimal(rows: &mut Vec<u8>, value: u32) {
+pub(super) fn append_decimal(rows: &mut Vec<u8>, value: u32) {
     let exponent = (0..=3).rfind(|exponent| value.is_multiple_of(1000_u32.pow(*exponent))).unwrap_or(0);
     encode_varint(u64::from(value / 1000_u32.pow(exponent)) << 2 | u64::from(exponent), rows);
 }
 
-fn read_decimal(rows: &mut &[u8]) -> Result<u32, FieldError> {
+pub(super) fn read_decimal(rows: &mut &[u8]) -> Result<u32, FieldError> {
     read_number(rows).map(|code| ((code >> 2) as u32).wrapping_mul(1000_u32.pow(code as u32 & 3)))
 }
 

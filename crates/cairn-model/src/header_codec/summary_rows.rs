@@ -1,5 +1,6 @@
-//! Summaries as rows of about 12 bytes, each with 6 more bytes of its id beside it.
+//! Summaries as rows of about 12 bytes, each with 6 more bytes of its id and its footprint beside it.
 
+use std::borrow::Cow;
 use std::ops::RangeInclusive;
 
 use bytes::{Buf, BufMut};
@@ -7,15 +8,19 @@ use h3o::CellIndex;
 use prost::encoding::encode_varint;
 use smallvec::SmallVec;
 
-use super::{append_delta, insert_offset, read_delta, read_number};
+use super::footprint_rows::{FootprintCodec, FootprintRow};
+use super::{Part, append_delta, insert_offset, read_delta, read_number};
 use crate::Timestamp;
 use crate::alias::Alias;
-use crate::fleet::Retractions;
+use crate::envelope::Envelope;
+use crate::fleet::{Fleet, Retractions};
+use crate::footprint::Footprint;
 use crate::grid::{CellMask, Coverage, Resolution, TILE_CELL_COUNT, Tile};
 use crate::header_block::BlockKey;
 use crate::header_message::WORD_BITS;
 use crate::item::Item;
 use crate::observation::FieldError;
+use crate::shape::Rasterizer;
 use crate::value::KindId;
 
 pub const SUMMARY_TIME_STEP_MS: i64 = 1000;
@@ -31,8 +36,8 @@ const MASK_BYTES: usize = TILE_CELL_COUNT.div_ceil(8);
 const MAX_TILE_COUNT: usize = 384;
 const ID_SUFFIX_BYTES: usize = 6;
 
-/// What the fleet learns ahead of the payload of an observation whose kind is not distinct: enough to compute its value.
-/// A summary is not signed, and no answer lists it.
+/// What the fleet learns ahead of the payload of an observation whose kind is not distinct: enough to compute its value,
+/// and to tell whether it matches a query. A summary is not signed, and no answer lists it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Summary {
     pub alias: Alias,
@@ -44,12 +49,20 @@ pub struct Summary {
     id_prefix: u16,
     /// The next six. Release 0.3.0 neither writes nor relays them.
     id_suffix: Option<[u8; ID_SUFFIX_BYTES]>,
+    /// Release 0.3.0 neither writes nor relays it.
+    footprint: Option<FootprintRow>,
     importance_code: u8,
     size_code: u8,
 }
 
 impl Summary {
     /// Returns `None` for a kind that the manifest lacks.
+    pub fn from_envelope(envelope: &Envelope, fleet: &Fleet) -> Option<Self> {
+        let footprint = Some(FootprintRow::from_metadata(&envelope.header().metadata));
+        Some(Self { footprint, ..Self::from_item(&envelope.to_item(fleet))? })
+    }
+
+    /// As [`Self::from_envelope`], without a footprint.
     pub fn from_item(item: &Item) -> Option<Self> {
         Some(Self {
             alias: item.alias,
@@ -58,6 +71,7 @@ impl Summary {
             cells: item.cells.clone(),
             id_prefix: (item.id_prefix >> 48) as u16,
             id_suffix: item.id_prefix.to_be_bytes().last_chunk().copied(),
+            footprint: None,
             importance_code: (f64::from(item.importance).log2() * IMPORTANCE_STEPS).round() as u8,
             size_code: (f64::from(item.size_bytes).log2() * SIZE_STEPS).round() as u8,
         })
@@ -80,6 +94,21 @@ impl Summary {
     /// Returns [`Item::id_prefix`], unless the summary has passed through a node of release 0.3.0.
     pub fn get_id_prefix(&self) -> Option<u64> {
         self.id_suffix.map(|_| *self.get_id_prefixes().start())
+    }
+
+    /// Returns `None` if the summary has passed through a node of release 0.3.0.
+    pub fn get_footprint(&self) -> Option<Footprint<'_>> {
+        self.footprint.as_ref().map(FootprintRow::to_footprint)
+    }
+
+    /// Returns [`Footprint::compute_touched_cells`]. Without a footprint, it returns the covered cells.
+    pub fn compute_touched_cells(&self, resolution: Resolution) -> Cow<'_, Coverage> {
+        match self.get_footprint().filter(|footprint| footprint.outline.is_some()) {
+            Some(footprint) => {
+                Cow::Owned(footprint.compute_touched_cells(&mut Rasterizer::for_single_footprint(resolution)))
+            }
+            None => Cow::Borrowed(&self.cells),
+        }
     }
 
     /// The result is within 1.5% of the header's, and at least 0.0006.
@@ -116,12 +145,15 @@ pub struct SummaryEncoder {
     previous_tile: i64,
     rows: Vec<u8>,
     id_suffixes: Vec<u8>,
+    footprints: Vec<u8>,
+    footprint_codec: FootprintCodec,
 }
 
 impl SummaryEncoder {
-    /// Appends the row of `summary`, and returns its length with that of its id's suffix.
+    /// Appends the row of `summary`, and returns its length with those of its id's suffix and its footprint.
     pub fn append_summary(&mut self, summary: &Summary) -> usize {
-        let start = self.rows.len() + self.id_suffixes.len();
+        let start = self.count_bytes();
+        summary.footprint.iter().for_each(|row| self.footprint_codec.append_row(&mut self.footprints, row));
         self.id_suffixes.extend(summary.id_suffix.iter().flatten());
         let offset = (summary.alias.sequence % WORD_BITS) as u8;
         self.rows.put_slice(&[offset, summary.importance_code, summary.size_code]);
@@ -131,7 +163,11 @@ impl SummaryEncoder {
         while let Some((tile, mask)) = tiles.next() {
             self.append_tile(tile, mask, tiles.peek().is_some());
         }
-        self.rows.len() + self.id_suffixes.len() - start
+        self.count_bytes() - start
+    }
+
+    fn count_bytes(&self) -> usize {
+        self.rows.len() + self.id_suffixes.len() + self.footprints.len()
     }
 
     fn append_tile(&mut self, tile: Tile, mask: CellMask, has_next_tile: bool) {
@@ -151,9 +187,8 @@ impl SummaryEncoder {
         }
     }
 
-    /// Returns the rows, and the suffixes of their ids.
-    pub(super) fn into_rows(self) -> (Vec<u8>, Vec<u8>) {
-        (self.rows, self.id_suffixes)
+    pub(super) fn into_part(self, kind: KindId) -> Part {
+        Part { id_suffixes: self.id_suffixes.into(), footprints: self.footprints.into(), ..Part::new(kind, self.rows) }
     }
 }
 
@@ -161,6 +196,8 @@ impl SummaryEncoder {
 pub struct SummaryDecoder<'a> {
     rows: &'a [u8],
     id_suffixes: &'a [u8],
+    footprints: &'a [u8],
+    footprint_codec: FootprintCodec,
     key: BlockKey,
     kind: KindId,
     resolution: Resolution,
@@ -172,18 +209,14 @@ pub struct SummaryDecoder<'a> {
 }
 
 impl<'a> SummaryDecoder<'a> {
-    pub(super) fn new(
-        rows: &'a [u8],
-        id_suffixes: &'a [u8],
-        key: BlockKey,
-        kind: KindId,
-        resolution: Resolution,
-    ) -> Self {
+    pub(super) fn new(part: &'a Part, key: BlockKey, resolution: Resolution) -> Self {
         Self {
-            rows,
-            id_suffixes,
+            rows: &part.rows,
+            id_suffixes: &part.id_suffixes,
+            footprints: &part.footprints,
+            footprint_codec: FootprintCodec::default(),
             key,
-            kind,
+            kind: KindId(part.kind as u8),
             resolution,
             bits: 0,
             previous_step: 0,
@@ -197,6 +230,9 @@ impl<'a> SummaryDecoder<'a> {
         let (importance_code, size_code) = (self.rows.try_get_u8()?, self.rows.try_get_u8()?);
         let id_prefix = self.rows.try_get_u16()?;
         let id_suffix = self.id_suffixes.split_off(..ID_SUFFIX_BYTES).and_then(|bytes| bytes.try_into().ok());
+        let footprint = (!self.footprints.is_empty())
+            .then(|| self.footprint_codec.read_row(&mut self.footprints, self.resolution))
+            .transpose()?;
         let captured_at = read_delta(&mut self.rows, &mut self.previous_step)?.saturating_mul(SUMMARY_TIME_STEP_MS);
         let mut tiles = SmallVec::<[(Tile, CellMask); 3]>::new();
         loop {
@@ -217,6 +253,7 @@ impl<'a> SummaryDecoder<'a> {
                     cells,
                     id_prefix,
                     id_suffix,
+                    footprint,
                     importance_code,
                     size_code,
                 });

@@ -116,7 +116,8 @@ fn rows_without_signatures_are_rejected_outside_a_group() {
 
 /// Returns `summary` as a node of release 0.3.0 relays it.
 pub fn remove_id_suffix(summary: &Summary) -> Summary {
-    let part = Part { id_suffixes: Bytes::new(), ..Part::from_summaries([summary]).remove(0) };
+    let part =
+        Part { id_suffixes: Bytes::new(), footprints: Bytes::new(), ..Part::from_summaries([summary]).remove(0) };
     let key = BlockKey::from_alias(summary.alias);
     part.decode_summaries(key, &create_fleet()).unwrap().next().unwrap().unwrap()
 }
@@ -125,14 +126,32 @@ pub fn remove_id_suffix(summary: &Summary) -> Summary {
 fn summaries_with_and_without_the_suffix_of_their_ids_share_a_block() {
     let fleet = create_fleet();
     let mut summaries =
-        [0, 1, 2].map(|offset| Summary::from_item(&sign_envelope(offset, create_metadata(0)).to_item(&fleet)).unwrap());
+        [0, 1, 2].map(|offset| Summary::from_envelope(&sign_envelope(offset, create_metadata(0)), &fleet).unwrap());
     summaries[1] = remove_id_suffix(&summaries[1]);
     let parts = Part::from_summaries(&summaries);
     let mut decoded =
         Vec::from_iter(parts.iter().flat_map(|part| part.decode_summaries(KEY, &fleet).unwrap().flatten()));
     decoded.sort_by_key(|summary| summary.alias);
     assert_eq!(decoded, summaries);
+    assert_eq!(summaries.each_ref().map(|summary| summary.get_footprint().is_some()), [true, false, true]);
     assert_eq!(summaries.map(|summary| summary.get_id_prefix().is_some()), [true, false, true]);
+}
+
+#[test]
+fn a_summary_restores_its_outline_and_refuses_one_beyond_its_radius() {
+    let (fleet, disc) = (create_fleet(), create_metadata(0));
+    let end = Position { lat_e7: disc.position.lat_e7 + 500_000, ..disc.position };
+    let outline = Some(crate::footprint::Outline::Line { vertices: vec![disc.position, end], width_mm: 0 });
+    let line = Metadata { outline, radius_mm: 6_000_000, ..disc.clone() };
+    let summaries = [(0, line.clone()), (1, disc)]
+        .map(|(offset, metadata)| Summary::from_envelope(&sign_envelope(offset, metadata), &fleet).unwrap());
+    let decode_part = |part: &Part| part.decode_summaries(KEY, &fleet).unwrap().collect::<Result<Vec<_>, _>>();
+    let part = Part::from_summaries(&summaries).remove(0);
+    assert_eq!(decode_part(&part).unwrap(), summaries);
+    let (mut footprints, row) =
+        (Vec::new(), footprint_rows::FootprintRow::from_metadata(&Metadata { radius_mm: 1000, ..line }));
+    footprint_rows::FootprintCodec::default().append_row(&mut footprints, &row);
+    assert_eq!(decode_part(&Part { footprints: footprints.into(), ..part }).unwrap_err().field, "radius_m");
 }
 
 fn generate_metadata() -> impl Strategy<Value = Metadata> {
@@ -166,7 +185,7 @@ proptest! {
         let part = Part::new(KindId(0), encoder.into_rows());
         prop_assert_eq!(&part.verify_headers(KEY, &fleet, &HashSigner).unwrap(), &envelopes);
 
-        let summaries: Vec<_> = envelopes.iter().filter_map(|it| Summary::from_item(&it.to_item(&fleet))).collect();
+        let summaries: Vec<_> = envelopes.iter().filter_map(|it| Summary::from_envelope(it, &fleet)).collect();
         let parts = Part::from_summaries(&summaries);
         let decoded: Result<Vec<_>, _> = parts[0].decode_summaries(KEY, &fleet).unwrap().collect();
         prop_assert_eq!(&decoded.unwrap(), &summaries);

@@ -280,16 +280,16 @@ fn an_intent_for_a_named_area_without_a_cell_centre_has_the_cells_around_it() {
     let named = Area::new("ford".into(), ford.into(), Resolution::Ten);
     let area = QueryArea::from_area(&named, Resolution::Ten);
     assert!(named.get_region().tiles.is_empty() && !area.region().tiles.is_empty());
-    assert_eq!(area.get_intent_region(true), named.get_search_region());
+    assert_eq!(area.search_region(), named.get_search_region());
 }
 
 #[test]
-fn an_intent_for_a_named_area_has_its_exact_cells_unless_it_is_narrow() {
-    for (east, is_narrow) in [(-149.99977, true), (-149.95, false)] {
-        let polygon = geo::Rect::new((-150.0003, 68.005), (east, 68.025)).to_polygon();
-        let named = Area::new("road".into(), polygon.into(), Resolution::Ten);
-        let expected = if is_narrow { named.get_search_region() } else { named.get_region() };
-        assert!(!named.get_region().tiles.is_empty());
-        assert_eq!(QueryArea::from_area(&named, Resolution::Ten).get_intent_region(true), expected);
+fn a_named_area_of_any_width_is_found_from_the_cells_of_its_intent() {
+    let polygons = [(-150.0003, -149.99977), (-150.0003, -149.95), (179.99, 180.0), (-180.0, -179.99)]
+        .map(|(west, east)| geo::Rect::new((west, 68.005), (east, 68.025)).to_polygon());
+    let areas = polygons.map(|polygon| Area::new("road".into(), polygon.into(), Resolution::Ten)).into_iter().collect();
+    let fleet = crate::fleet::Fleet { areas, ..crate::header_codec::tests::create_fleet() };
+    for (index, named) in (0..).zip(fleet.areas.iter()) {
+        assert_eq!(fleet.find_area(QueryArea::from_area(named, Resolution::Ten).search_region()), Some(index));
     }
 }

@@ -51,10 +51,14 @@ pub fn complete_known(
     if known.supersede_ids(list_predecessors(corrections)) {
         add_known_items(known, store, area, filter)?;
     }
-    let mut summaries = Vec::new();
-    store.visit_summaries(area.region(), |summary| {
+    let (mut summaries, mut matcher) = (Vec::new(), Matcher::new(area));
+    store.visit_summaries(area.search_region(), |summary| {
         if filter.kinds.is_none_or(|kinds| kinds.contains(&summary.kind))
             && known.accepts_summary(&summary, filter.captured_since)
+            && match summary.get_footprint() {
+                Some(footprint) => matcher.match_footprint(footprint, Some(summary.cells.clone())).is_some(),
+                None => summary.cells.overlaps(area.region()),
+            }
         {
             summaries.push(summary);
         }
@@ -68,9 +72,11 @@ pub fn complete_known(
     Ok(())
 }
 
-/// Returns those of `summaries` whose payloads are held, and show that they lie beside the ground in a cell that it crosses.
+/// Returns those of `summaries` without footprints whose held payloads show that they lie beside the ground in a cell that it crosses.
 fn collect_outside_payloads(store: &Store, area: &QueryArea, summaries: &[Summary]) -> Result<AliasSet, StoreError> {
-    let uncertain = summaries.iter().filter(|summary| !summary.cells.overlaps(area.inner_region()));
+    let uncertain = summaries
+        .iter()
+        .filter(|summary| summary.get_footprint().is_none() && !summary.cells.overlaps(area.inner_region()));
     let mut envelopes = store.read_available_envelopes(uncertain.map(|summary| summary.alias))?;
     let mut matcher = Matcher::new(area);
     envelopes.retain(|envelope| {

@@ -89,7 +89,8 @@ struct Ground {
     legs: Vec<driver::Leg>,
 }
 
-/// Returns the cells whose observations the fleet should deliver.
+/// Returns the cells whose observations the fleet should deliver. They have a margin, because an observation can
+/// intersect the ground without covering one of its cells.
 fn resolve_ground(fleet: &Fleet, intent: &Intent) -> ApiResult<Ground> {
     if intent.ids.is_some() && intent.area.is_none() && intent.geometry.is_none() && intent.route.is_none() {
         return match &intent.kinds {
@@ -98,9 +99,7 @@ fn resolve_ground(fleet: &Fleet, intent: &Intent) -> ApiResult<Ground> {
         };
     }
     let target = Target::parse(fleet, intent.area.as_deref(), intent.geometry.as_ref(), intent.route.as_ref())?;
-    let area = target.to_query_area(fleet);
-    let is_named = matches!(target, Target::Area(_)) || fleet.find_area(area.region()).is_some();
-    let region = area.get_intent_region(is_named).clone();
+    let region = target.to_query_area(fleet).search_region().clone();
     let mut rasterizer = Rasterizer::new(fleet.model.resolution);
     let legs = target.into_route().into_iter().flat_map(|route| route.split_into_legs()).map(|leg| driver::Leg {
         region: Arc::new(compute_search_region(&leg.shape, &mut rasterizer)),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, StreamId};
 use cairn_model::fleet::Fleet;
-use cairn_model::grid::Tile;
+use cairn_model::grid::{Resolution, Tile};
 use cairn_model::header_block::{BlockKey, FALLBACK_KIND, HeaderBlock, HeaderEntry};
 use cairn_model::header_codec::{CompactBlock, Group, Part, Summary};
 use cairn_model::header_message::AliasWord;
@@ -58,13 +58,28 @@ impl BlockRow {
     }
 }
 
+/// A summary with its keys, which are computed before the write.
+pub struct SummaryInsertion {
+    entry: HeaderEntry,
+    tile_filter: i64,
+    summary: Summary,
+}
+
+impl SummaryInsertion {
+    pub fn new(summary: Summary, resolution: Resolution) -> Self {
+        let touched_cells = summary.compute_touched_cells(resolution);
+        let tile_filter = build_tile_filter(touched_cells.iter_tiles().map(|(tile, _)| tile));
+        Self { entry: HeaderEntry::from_summary(&summary, &touched_cells, resolution), tile_filter, summary }
+    }
+}
+
 /// What one write adds to a block.
 #[derive(Default)]
 pub struct BlockInsertion {
     pub headers: Vec<HeaderEntry>,
     /// Each with the members of its present parts.
     pub groups: Vec<(u64, Group)>,
-    pub summaries: Vec<(HeaderEntry, Summary)>,
+    pub summaries: Vec<SummaryInsertion>,
     /// See [`CompactBlock::global_bits`].
     pub global_bits: u64,
 }
@@ -130,7 +145,7 @@ fn build_tile_filter(tiles: impl Iterator<Item = Tile>) -> i64 {
     tiles.fold(0, |filter, tile| filter | 1 << (tile.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 58))
 }
 
-/// Passes to `visit` every summary that covers a cell of `tiles`, and some others.
+/// Passes to `visit` every summary that touches a cell of `tiles`, and some others.
 pub fn visit_tile_summaries(
     connection: &Connection,
     tiles: &[Tile],
@@ -187,18 +202,19 @@ pub fn insert_block(
             statement.execute((stream, index, bits.cast_signed(), group.encode_to_vec()))?;
         }
     }
-    let mut added: BTreeMap<Zone, Vec<&Summary>> = BTreeMap::new();
-    for (entry, summary) in insertion.summaries.iter().filter(|(entry, _)| block.insert_entry(entry)) {
-        added.entry(entry.zone).or_default().push(summary);
+    let mut added: BTreeMap<Zone, (i64, Vec<&Summary>)> = BTreeMap::new();
+    for new in insertion.summaries.iter().filter(|new| block.insert_entry(&new.entry)) {
+        let (tile_filter, summaries) = added.entry(new.entry.zone).or_default();
+        *tile_filter |= new.tile_filter;
+        summaries.push(&new.summary);
     }
-    for (zone, summaries) in added {
-        let stored = list_block_summaries(connection, key, zone, fleet)?;
-        let (summaries, mut content) = (stored.iter().chain(summaries), CompactBlock::new(key));
-        let tile_filter =
-            build_tile_filter(summaries.clone().flat_map(|summary| summary.cells.iter_tiles()).map(|(tile, _)| tile));
-        content.summary_parts = Part::from_summaries(summaries);
-        let mut statement =
-            connection.prepare_cached("INSERT OR REPLACE INTO header_summaries VALUES (?, ?, ?, ?, ?)")?;
+    for (zone, (tile_filter, summaries)) in added {
+        let (stored, mut content) = (list_block_summaries(connection, key, zone, fleet)?, CompactBlock::new(key));
+        content.summary_parts = Part::from_summaries(stored.iter().chain(summaries));
+        let mut statement = connection.prepare_cached(
+            "INSERT OR REPLACE INTO header_summaries VALUES (?1, ?2, ?3, ?4 | ifnull(
+                 (SELECT tile_filter FROM header_summaries WHERE zone = ?1 AND stream = ?2 AND block = ?3), 0), ?5)",
+        )?;
         statement.execute((zone.0.cast_signed(), stream, index, tile_filter, content.encode_to_vec()))?;
     }
     write_block(connection, key, &block)?;

@@ -157,7 +157,6 @@ async fn known_has_the_scans_in_a_narrow_polygon_and_not_the_held_ones_beside_it
 }
 
 #[tokio::test]
-#[should_panic(expected = "the robot does not know of the scans at the edge")]
 async fn known_has_the_scans_that_cover_no_cell_of_a_wide_area() {
     let fleet = start_scan_fleet().await;
     let [scout, rover] = fleet.get_nodes();
@@ -173,6 +172,54 @@ async fn known_has_the_scans_that_cover_no_cell_of_a_wide_area() {
     let read_known = async || query_answer(rover).await.coverage[KIND].known.clone();
     wait_until("the robot has a claim", async || read_known().await.as_of > Some(saved_at)).await;
     assert_eq!(read_known().await.observation_count, 12, "the robot does not know of the scans at the edge");
+}
+
+/// Puts a scan whose footprint is the line through `coordinates`, without width. It covers only the cell of its position.
+async fn put_line_scan(robot: Node<'_>, seed: u32, coordinates: [[f64; 2]; 2]) {
+    let (capture, [lon, lat]) = (Capture::new(seed, 1000, 0.5), coordinates[0]);
+    let footprint = Some(serde_json::json!({"type": "LineString", "coordinates": coordinates}).to_string());
+    let parameters = PutParameters { lat, lon, footprint, ..capture.parameters };
+    robot.put_capture(Capture { parameters, ..capture }).await.unwrap();
+}
+
+/// Puts 8 scans of 600 m in diameter west of the area, whose centres are `distance_m` from it. Returns their ids.
+async fn put_western_scans(robot: Node<'_>, first_seed: u32, distance_m: f64) -> Vec<String> {
+    let mut ids = Vec::new();
+    for index in 0..8 {
+        let (capture, lat) = (Capture::new(first_seed + index, 1000, 0.5), 68.01 + 0.01 * f64::from(index));
+        let lon = -150.2 - distance_m / (111_195.0 * lat.to_radians().cos());
+        let parameters = PutParameters { lat, lon, radius_m: Some(300.0), ..capture.parameters };
+        ids.push(robot.put_capture(Capture { parameters, ..capture }).await.unwrap().id);
+    }
+    ids
+}
+
+#[tokio::test]
+async fn known_has_exactly_the_scans_that_reach_into_the_ground() {
+    let fleet = start_scan_fleet().await;
+    let [scout, rover] = fleet.get_nodes();
+    rover.get_client().put_download_budget(Some(0)).await.unwrap();
+    rover.declare_intent().await;
+    // Of each pair, the first reaches into the area and the second ends just outside. The lines start 8 km away.
+    put_western_scans(scout, 0, 298.0).await;
+    put_western_scans(scout, 8, 302.0).await;
+    put_line_scan(scout, 16, [[-150.4, 68.095], [-150.1999, 68.095]]).await;
+    put_line_scan(scout, 17, [[-150.4, 68.097], [-150.2001, 68.097]]).await;
+    fleet.wait_until_drained().await;
+    let saved_at = fleet.get_time();
+    let read_known = async |node| query_answer(node).await.coverage[KIND].known.clone();
+    wait_until("the robot has a claim", async || read_known(rover).await.as_of > Some(saved_at)).await;
+    assert_eq!([read_known(scout).await.observation_count, read_known(rover).await.observation_count], [9, 9]);
+    assert!(query_answer(rover).await.features.is_empty());
+}
+
+#[tokio::test]
+async fn an_intent_for_a_named_area_brings_the_wide_scans_at_its_edge() {
+    let fleet = start_scan_fleet().await;
+    let [scout, rover] = fleet.get_nodes();
+    rover.declare_intent().await;
+    let ids = put_western_scans(scout, 0, 298.0).await;
+    wait_until("the robot has every payload", async || rover.query_ids().await.len() == ids.len()).await;
 }
 
 #[tokio::test]
