@@ -11,13 +11,12 @@ use cairn_model::clock::is_in_future;
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::Retractions;
 use cairn_model::observation::ObservationId;
-use rusqlite::{Connection, OptionalExtension};
+use rusqlite::{Connection, OptionalExtension, Params};
+use rustc_hash::FxHashSet;
 
+use super::mark_retention::{Mark, select_retained_arrivals};
 use crate::error::Result;
 
-/// Of one source's deleted successors of one observation, this many of the earliest and of the latest leave rows behind.
-/// A period that is retracted later, or dated in the future, then voids them all only if it voids the others too.
-const RETAINED_COUNT_PER_END: i64 = 8;
 /// The capture time of a row of `successors`. Releases before 0.3.0 may have written an arrival time into `effective_at`.
 const CAPTURED_AT: &str = "coalesce(
     (SELECT captured_at FROM payloads WHERE payloads.arrival = successors.arrival),
@@ -90,67 +89,88 @@ impl Successor {
         }
         Ok(())
     }
+
+    fn delete(&self, connection: &Connection, arrival: i64) -> Result<()> {
+        let mut statement =
+            connection.prepare_cached("DELETE FROM corrections WHERE predecessor = ? AND arrival = ?")?;
+        for prefix in &self.predecessor_prefixes {
+            statement.execute([prefix.cast_signed(), arrival])?;
+        }
+        connection.prepare_cached("DELETE FROM successors WHERE arrival = ?")?.execute([arrival])?;
+        Ok(())
+    }
 }
 
-/// Returns whether the observation `predecessor` is held, and could lose its mark without the successor `arrival`.
-fn is_correction_needed(connection: &Connection, predecessor: i64, arrival: i64) -> Result<bool> {
+/// Returns whether the payload or the header of an observation with `id_prefix` is held.
+fn is_held(connection: &Connection, id_prefix: u64) -> Result<bool> {
+    let sql = "SELECT 1 FROM payloads WHERE id_prefix = ?1 UNION ALL SELECT 1 FROM headers WHERE id_prefix = ?1";
+    Ok(connection.prepare_cached(sql)?.exists([id_prefix.cast_signed()])?)
+}
+
+/// Returns the held predecessors that could lose their marks without the row `arrival`, which is that of `successor`.
+fn list_dependent_predecessors(connection: &Connection, arrival: i64, successor: &Successor) -> Result<Vec<u64>> {
     let mut statement = connection.prepare_cached(
-        "WITH others AS NOT MATERIALIZED (
-             SELECT corrections.arrival, other.id = own.id AS is_same,
-                 (other.effective_at, other.arrival) < (own.effective_at, own.arrival) AS is_earlier
-             FROM successors own CROSS JOIN corrections CROSS JOIN successors other ON other.arrival = corrections.arrival
-             WHERE own.arrival = ?2 AND predecessor = ?1 AND other.arrival != ?2 AND other.stream >> 48 = own.stream >> 48)
-         SELECT CASE
-             WHEN NOT EXISTS (SELECT 1 FROM payloads WHERE id_prefix = ?1)
-                 AND NOT EXISTS (SELECT 1 FROM headers WHERE id_prefix = ?1) THEN false
-             WHEN (SELECT 1 FROM others WHERE is_earlier ORDER BY arrival LIMIT 1 OFFSET ?3 - 1)
-                 AND (SELECT 1 FROM others WHERE NOT is_earlier ORDER BY arrival DESC LIMIT 1 OFFSET ?3 - 1) THEN false
-             ELSE NOT EXISTS (SELECT 1 FROM others WHERE is_same) END",
+        "SELECT 1 FROM (SELECT arrival FROM payloads WHERE id_prefix = ?1 UNION ALL SELECT arrival FROM headers WHERE id_prefix = ?1)
+             CROSS JOIN successors USING (arrival) WHERE successors.arrival != ?2 AND id = ?3",
     )?;
-    Ok(statement.query_row([predecessor, arrival, RETAINED_COUNT_PER_END], |row| row.get(0))?)
+    let mut predecessors = Vec::new();
+    if !statement.exists((successor.id.to_prefix().cast_signed(), arrival, successor.id.0))? {
+        for prefix in &successor.predecessor_prefixes {
+            predecessors.extend(is_held(connection, *prefix)?.then_some(*prefix));
+        }
+    }
+    Ok(predecessors)
+}
+
+/// Returns the rows of `successors` that meet `condition`, each with its arrival number.
+fn select_successors(connection: &Connection, condition: &str, values: impl Params) -> Result<Vec<(i64, Successor)>> {
+    let sql =
+        format!("SELECT arrival, id, stream, sequence, effective_at, predecessors FROM successors WHERE {condition}");
+    let read_row = |row: &rusqlite::Row| {
+        let (arrival, id, stream, sequence, captured_at, encoded): (i64, [u8; 32], i64, u32, Timestamp, Vec<u8>) =
+            row.try_into()?;
+        let (alias, predecessor_prefixes) =
+            (Alias { stream: StreamId(stream.cast_unsigned()), sequence }, decode_prefixes(&encoded).collect());
+        Ok((arrival, Successor { id: ObservationId(id), alias, captured_at, predecessor_prefixes }))
+    };
+    Ok(connection.prepare_cached(&sql)?.query_map(values, read_row)?.collect::<rusqlite::Result<_>>()?)
 }
 
 /// Deletes the rows that deleted successors have left behind, unless they are still needed. Returns them by arrival.
-pub fn delete_unneeded_successors(connection: &Connection) -> Result<Vec<(i64, Successor)>> {
-    let mut statement = connection.prepare_cached(
-        "SELECT arrival FROM successors WHERE NOT EXISTS (SELECT 1 FROM payloads WHERE arrival = successors.arrival)
-             AND NOT EXISTS (SELECT 1 FROM headers WHERE arrival = successors.arrival)",
-    )?;
-    let arrivals: Vec<i64> = statement.query_map([], |row| row.get(0))?.collect::<rusqlite::Result<_>>()?;
-    let mut deleted = Vec::new();
-    for arrival in arrivals {
-        deleted.extend(take_unneeded_successor(connection, arrival)?.map(|successor| (arrival, successor)));
+pub fn delete_unneeded_successors(connection: &Connection, retractions: &Retractions) -> Result<Vec<(i64, Successor)>> {
+    let condition = "NOT EXISTS (SELECT 1 FROM payloads WHERE arrival = successors.arrival)
+         AND NOT EXISTS (SELECT 1 FROM headers WHERE arrival = successors.arrival) ORDER BY arrival";
+    let (mut successors, mut marks, mut ids) =
+        (select_successors(connection, condition, [])?, Vec::new(), FxHashSet::default());
+    for (arrival, successor) in &successors {
+        let Successor { id, alias, captured_at, .. } = *successor;
+        let is_retracted = retractions.matches_capture(id.to_prefix(), alias, captured_at);
+        if ids.insert(id) {
+            let (source, arrival) = (alias.stream.source(), *arrival);
+            let predecessors = list_dependent_predecessors(connection, arrival, successor)?.into_iter();
+            marks.extend(predecessors.map(|predecessor| Mark {
+                predecessor,
+                source,
+                captured_at,
+                arrival,
+                is_retracted,
+            }));
+        }
     }
-    Ok(deleted)
+    let retained = select_retained_arrivals(marks);
+    successors.retain(|(arrival, _)| !retained.contains(arrival));
+    successors.iter().try_for_each(|(arrival, successor)| successor.delete(connection, *arrival))?;
+    Ok(successors)
 }
 
 /// Undoes [`Successor::insert`], if `arrival` is that of a successor which no held observation needs.
 pub fn delete_successor(connection: &Connection, arrival: i64) -> Result<()> {
-    take_unneeded_successor(connection, arrival).map(drop)
-}
-
-/// As [`delete_successor`], and returns what it has deleted.
-fn take_unneeded_successor(connection: &Connection, arrival: i64) -> Result<Option<Successor>> {
-    let mut statement = connection
-        .prepare_cached("SELECT id, stream, sequence, effective_at, predecessors FROM successors WHERE arrival = ?")?;
-    let read_row = |row: &rusqlite::Row| <([u8; 32], i64, u32, Timestamp, Vec<u8>)>::try_from(row);
-    let Some((id, stream, sequence, captured_at, encoded)) = statement.query_row([arrival], read_row).optional()?
-    else {
-        return Ok(None);
-    };
-    let predecessor_prefixes = Vec::from_iter(decode_prefixes(&encoded));
-    for prefix in &predecessor_prefixes {
-        if is_correction_needed(connection, prefix.cast_signed(), arrival)? {
-            return Ok(None);
+    match select_successors(connection, "arrival = ?", [arrival])?.pop() {
+        Some((_, successor)) if list_dependent_predecessors(connection, arrival, &successor)?.is_empty() => {
+            successor.delete(connection, arrival)
         }
+        _ => Ok(()),
     }
-    let mut statement = connection.prepare_cached("DELETE FROM corrections WHERE predecessor = ? AND arrival = ?")?;
-    for prefix in &predecessor_prefixes {
-        statement.execute([prefix.cast_signed(), arrival])?;
-    }
-    connection.prepare_cached("DELETE FROM successors WHERE arrival = ?")?.execute([arrival])?;
-    let alias = Alias { stream: StreamId(stream.cast_unsigned()), sequence };
-    Ok(Some(Successor { id: ObservationId(id), alias, captured_at, predecessor_prefixes }))
 }
 
 pub fn decode_prefixes(encoded: &[u8]) -> impl Iterator<Item = u64> {

@@ -79,7 +79,7 @@ pub fn apply_header_change(
                 delete_block(index.connection, *key)?;
             }
             if !deletions.is_empty() {
-                for (arrival, successor) in delete_unneeded_successors(index.connection)? {
+                for (arrival, successor) in delete_unneeded_successors(index.connection, &fleet.retractions)? {
                     removals.record_removal(index.state.generation, || Some(Removal::Successor { arrival, successor }));
                 }
             }

@@ -8,6 +8,7 @@ pub mod file;
 pub mod header_blocks;
 pub mod headers;
 pub mod item_row;
+mod mark_retention;
 pub mod migrations;
 pub mod page_checksum;
 pub mod read;

@@ -281,7 +281,6 @@ fn a_watch_sees_the_loss_of_a_mark_that_had_outlived_its_correction() {
 }
 
 #[test]
-#[should_panic(expected = "the only valid correction has left no mark")]
 fn a_deleted_correction_between_sixteen_retracted_ones_keeps_its_mark() {
     let disk = Disk::new(SATELLITE);
     let store = disk.open_store();
@@ -298,15 +297,63 @@ fn a_deleted_correction_between_sixteen_retracted_ones_keeps_its_mark() {
     assert_eq!(count_marks(), 1, "the only valid correction has left no mark");
 }
 
-#[test]
-fn a_run_of_corrections_displaces_no_mark_from_before_or_after_it() {
+/// Gives a store an observation and a correction of it for each of `offsets_s`, and then deletes the corrections' headers
+/// after `is_retracted` has chosen those to retract. Returns the indexes of those that are left as marks, retracted or not.
+fn list_retained_marks(offsets_s: &[i64], is_retracted: impl Fn(usize) -> bool) -> Vec<usize> {
     let disk = Disk::new(SATELLITE);
-    let store = disk.open_store();
-    let original = Sample::new(0, 9);
-    let corrections: Vec<_> = (64..124).map(|sequence| create_correction(sequence, &original)).collect();
-    corrections.iter().chain([&original]).for_each(|sample| receive_header(&store, sample));
-    delete_header_block(&store, 64);
+    let (store, original) = (disk.open_store(), Sample::new(0, 9));
+    let create_sample = |(sequence, offset_s): (u32, &i64)| {
+        let (captured_at, supersedes) =
+            (create_metadata(0).captured_at + 1000 * offset_s, vec![original.envelope.id()]);
+        Sample::with_metadata(sequence, 9, Metadata { captured_at, supersedes, ..create_metadata(0) })
+    };
+    let corrections = Vec::from_iter((64..).zip(offsets_s).map(create_sample));
+    receive_envelopes(&store, corrections.iter().chain([&original]).map(|sample| &sample.envelope.as_bytes()[..]));
+    let mut fleet = cairn_model::fleet::Fleet::clone(&create_fleet());
+    let retracted = (0..corrections.len()).filter(|index| is_retracted(*index));
+    fleet.retractions.id_prefixes = retracted.map(|index| corrections[index].envelope.id().to_prefix()).collect();
+    store.set_fleet(fleet.into());
+    (64..64 + offsets_s.len() as u32).step_by(64).for_each(|sequence| delete_header_block(&store, sequence));
+    store.set_fleet(create_fleet());
     let marks = store.find_corrections([original.envelope.id()]).unwrap();
-    let is_marked = |index: usize| marks.iter().any(|mark| mark.successor == corrections[index].envelope.id());
-    assert_eq!((is_marked(0), is_marked(59), marks.len()), (true, true, 16));
+    let ids = std::collections::BTreeSet::from_iter(marks.iter().map(|mark| mark.successor));
+    (0..corrections.len()).filter(|index| ids.contains(&corrections[*index].envelope.id())).collect()
+}
+
+#[test]
+fn two_thousand_deleted_corrections_all_keep_their_marks() {
+    assert_eq!(list_retained_marks(&Vec::from_iter(0..2000), |index| index != 1000).len(), 2000);
+}
+
+#[test]
+fn runs_of_corrections_displace_no_mark_from_before_between_or_after_them() {
+    let marks = list_retained_marks(&Vec::from_iter((0..1500).chain([1560]).chain(1620..3120)), |_| false);
+    assert!((0..8).chain([1500]).chain(2993..3001).all(|index| marks.contains(&index)));
+    assert_eq!(marks.len(), 16 + 2048);
+}
+
+#[test]
+fn retracted_corrections_displace_no_mark_from_among_them() {
+    let marks = list_retained_marks(&Vec::from_iter(0..3000), |index| index % 10 != 0);
+    assert!((0..3000).step_by(10).all(|index| marks.contains(&index)));
+}
+
+/// The operator may later retract all but any one of them.
+#[test]
+#[should_panic(expected = "a correction has left no mark")]
+fn each_of_a_run_of_three_thousand_deleted_corrections_keeps_its_mark() {
+    assert_eq!(list_retained_marks(&Vec::from_iter(0..3000), |_| false).len(), 3000, "a correction has left no mark");
+}
+
+#[test]
+fn a_correction_that_is_stored_and_deleted_repeatedly_displaces_no_mark() {
+    let disk = Disk::new(SATELLITE);
+    let (store, original) = (disk.open_store(), Sample::new(0, 9));
+    let corrections = Vec::from_iter((64..128).map(|sequence| create_correction(sequence, &original)));
+    for count in std::iter::once(64).chain([63; 40]) {
+        let samples = corrections[64 - count..].iter().chain([&original]);
+        receive_envelopes(&store, samples.map(|sample| &sample.envelope.as_bytes()[..]));
+        delete_header_block(&store, 64);
+    }
+    assert_eq!(store.find_corrections([original.envelope.id()]).unwrap().len(), 64);
 }
