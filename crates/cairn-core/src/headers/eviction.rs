@@ -10,7 +10,7 @@ use cairn_model::header_block::BlockKey;
 use super::index::HeaderIndex;
 use super::scope::{ByPriority, Priority, Scope};
 
-/// By source: the latest capture that the table has deleted for lack of space. Requests exclude older blocks.
+/// By source: the latest capture that the table has deleted for lack of space, or will delete next. Requests exclude older blocks.
 pub type SourceLimits = BTreeMap<NodeId, ByPriority<Option<Timestamp>>>;
 
 /// Returns blocks of at least `excess_bytes` in all, and raises `limits` to exclude them.
@@ -54,4 +54,23 @@ pub fn select_victims(
         }
     }
     victims
+}
+
+/// Lifts a source's limit for declared zones if the blocks that its older ones cannot displace under `scope` take less
+/// than `max_bytes`. Otherwise the table would fetch those headers only to delete them again.
+pub fn lift_declared_limits(index: &HeaderIndex, scope: &Scope, max_bytes: u64, limits: &mut SourceLimits) {
+    if limits.is_empty() {
+        return;
+    }
+    let (mut requested_bytes, mut speculative_bytes) = (0, BTreeMap::<NodeId, u64>::new());
+    for (key, block) in index.iter_blocks() {
+        let (priority, block_bytes) = (scope.get_block_priority(&block.content), block.content.get_allocated_bytes());
+        requested_bytes += if priority == Priority::Unrequested { 0 } else { block_bytes };
+        if priority == Priority::Speculative {
+            *speculative_bytes.entry(key.stream.source()).or_default() += block_bytes;
+        }
+    }
+    for (source, limit) in limits {
+        limit.declared.take_if(|_| requested_bytes - speculative_bytes.get(source).unwrap_or(&0) < max_bytes);
+    }
 }

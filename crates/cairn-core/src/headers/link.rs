@@ -30,8 +30,8 @@ use crate::driver::Action;
 /// Bounds what waits for the peer's reply. What exceeds this waits for the next request.
 const MAX_UNANNOUNCED_COUNT: usize = 16_384;
 const MAX_REQUEST_BYTES: usize = 32 << 20;
-/// About how much of the table's capacity each byte of a batch takes.
-const STORED_BYTES_PER_WIRE_BYTE: u64 = 8;
+/// At most about how much of the table's capacity each byte of a batch takes. The shortest headers take most.
+const STORED_BYTES_PER_WIRE_BYTE: u64 = 16;
 /// With less than this left of its download budget, a robot requests only its declared and occupied ground.
 const MIN_ALLOWANCE_BYTES: u64 = 32 << 10;
 
@@ -213,7 +213,8 @@ impl HeaderLink {
         let budget_bytes = if let RequestLimit::MaxBytes(bytes) = self.request_limit { bytes } else { u64::MAX };
         // Only a node that speaks first, to a peer that says when it has reached the limit, can ask for the rest.
         let can_continue = !self.settings.replies_to_requests() && self.peer_encoding == BatchEncoding::Compact;
-        let space_bytes = if can_continue { table.get_free_bytes() / STORED_BYTES_PER_WIRE_BYTE } else { u64::MAX };
+        let space_bytes =
+            if can_continue { table.get_requestable_bytes() / STORED_BYTES_PER_WIRE_BYTE } else { u64::MAX };
         let request = HeaderRequest {
             lists_needed: self.settings.replies_to_requests(),
             max_bytes: Some(budget_bytes.min(space_bytes)).filter(|bytes| *bytes < u64::MAX),

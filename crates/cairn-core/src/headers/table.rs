@@ -26,7 +26,7 @@ use prost::Message as _;
 
 use super::claims::{Claims, Omissions, RobotMarks, StationClaims, remove_summary_kinds};
 use super::copies::{PayloadCopies, PayloadCopy, PayloadSource};
-use super::eviction::{SourceLimits, select_victims};
+use super::eviction::{SourceLimits, lift_declared_limits, select_victims};
 use super::index::{HeaderIndex, IndexedBlock};
 use super::queue::Arrival;
 use super::rules::HeaderRules;
@@ -98,6 +98,8 @@ pub struct HeaderTable {
     scope: Scope,
     capacity_bytes: u64,
     source_limits: SourceLimits,
+    /// The size of the table when [`Self::trim_if_full`] last raised `source_limits` without a deletion.
+    limited_bytes: u64,
     /// Covers every alias in [`IndexedBlock::skipped_bits`].
     skipped_until: Omissions,
     copies: PayloadCopies,
@@ -180,6 +182,7 @@ impl HeaderTable {
             scope: Scope::default(),
             capacity_bytes,
             source_limits: SourceLimits::new(),
+            limited_bytes: 0,
             skipped_until: Omissions::from_encoded(&state.skipped_until),
             copies: PayloadCopies::new(archived, state.copied, KindSet(state.copied_kinds)),
             uncopied_tiles: BTreeSet::new(),
@@ -228,9 +231,18 @@ impl HeaderTable {
         self.capacity_bytes.saturating_sub(self.index.allocated_bytes())
     }
 
+    /// Returns how much one request may add. It ends soon enough after the table is full that its limits prevent a deletion.
+    pub fn get_requestable_bytes(&self) -> u64 {
+        self.get_full_bytes().saturating_sub(self.index.allocated_bytes()) + self.capacity_bytes / 32
+    }
+
+    fn get_full_bytes(&self) -> u64 {
+        self.capacity_bytes / 8 * 7
+    }
+
     pub fn set_scope(&mut self, scope: Scope) {
         if scope.declared_zones() != self.scope.declared_zones() {
-            self.source_limits.values_mut().for_each(|limit| limit.declared = None);
+            lift_declared_limits(&self.index, &scope, self.capacity_bytes / 8 * 5, &mut self.source_limits);
         }
         self.scope = scope;
     }
@@ -517,15 +529,36 @@ impl HeaderTable {
         TableChange::from_invalidation(self.trim_if_full(rules))
     }
 
-    /// Frees a quarter of the capacity once less than an eighth is left for the batches being written. Returns whether
-    /// it has deleted headers.
+    /// Once less than an eighth of the capacity is free, the table declines what it would delete to free a quarter. It
+    /// deletes that only when other headers leave less than a sixteenth, because the oldest have arrived last. Returns
+    /// whether it has raised a limit or deleted headers.
     fn trim_if_full(&mut self, rules: &HeaderRules) -> bool {
         let allocated_bytes = self.index.allocated_bytes();
-        if allocated_bytes > self.capacity_bytes / 8 * 7 {
-            let excess_bytes = allocated_bytes - self.capacity_bytes / 8 * 6;
+        if allocated_bytes > self.get_full_bytes() {
+            let needs_deletion = allocated_bytes > self.capacity_bytes / 16 * 15;
+            // A selection sorts every block.
+            if !needs_deletion && allocated_bytes < self.limited_bytes + self.capacity_bytes / 64 {
+                return false;
+            }
+            let (excess_bytes, previous_limits) =
+                (allocated_bytes - self.capacity_bytes / 8 * 6, self.source_limits.clone());
             let victims = select_victims(&self.index, &self.scope, excess_bytes, &mut self.source_limits);
-            return self.delete_blocks(victims, rules);
+            if needs_deletion {
+                self.limited_bytes = 0;
+                return self.delete_blocks(victims, rules);
+            }
+            self.limited_bytes = allocated_bytes;
+            if self.source_limits == previous_limits {
+                return false;
+            }
+            // Otherwise an earlier claim with the whole history would hide from answers that the table declines headers.
+            for block in victims.iter().filter_map(|key| self.index.get_block(*key)) {
+                self.claims.record_deletion(&block.content, &self.scope);
+            }
+            self.needs_update = true;
+            return true;
         }
+        self.limited_bytes = 0;
         if allocated_bytes < self.capacity_bytes / 2 {
             self.source_limits.clear();
         }

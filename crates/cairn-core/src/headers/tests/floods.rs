@@ -4,7 +4,7 @@ use cairn_model::alias::Alias;
 use cairn_model::fleet::NodeId;
 
 use super::harness::*;
-use crate::headers::PayloadSource;
+use crate::headers::{HeaderInterest, PayloadSource};
 
 /// Gives the station 20 holes of the rover, and then 20,000 of the scout. Returns the rover's.
 fn flood_station(fleet: &mut TestFleet) -> Vec<Alias> {
@@ -128,8 +128,58 @@ fn count_transient_headers(header_count: u64) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "headers were stored and deleted at once")]
 fn a_full_table_stores_no_header_that_its_next_write_deletes() {
     assert_eq!(count_transient_headers(100_000), 0);
     assert_eq!(count_transient_headers(4000), 0, "headers were stored and deleted at once");
+}
+
+#[test]
+fn a_table_of_any_size_takes_no_more_of_a_flood_than_it_keeps_and_then_has_a_claim() {
+    for header_count in [2000, 2500, 3300, 7000, 12_000] {
+        let mut fleet = TestFleet::new();
+        fleet.set_capacity(ROVER, header_count);
+        fleet.set_interest(ROVER, 0, Some(0));
+        flood_station(&mut fleet);
+        fleet.run_pass(STATION, ROVER, 120);
+        let (received_count, kept_count) =
+            (fleet.traffic[&(STATION, ROVER)].header_count, fleet.get_node(ROVER).headers.len());
+        assert!(received_count < kept_count + 20, "{received_count} received, and {kept_count} kept");
+        assert!(kept_count as u64 > header_count * 3 / 4, "{kept_count} kept of {header_count}");
+        assert!(fleet.find_completeness(ROVER, 0, HOLE).unwrap().lacks_history(None));
+    }
+}
+
+#[test]
+fn a_full_table_deletes_its_oldest_headers_for_newer_ones() {
+    let mut fleet = TestFleet::new();
+    fleet.set_capacity(ROVER, 4000);
+    fleet.set_interest(ROVER, 0, Some(0));
+    flood_station(&mut fleet);
+    for _ in 0..8 {
+        let newer = Vec::from_iter((0..500).map(|_| fleet.capture_observation(SCOUT, HOLE, 0)));
+        newer.iter().for_each(|alias| fleet.store_payload(STATION, *alias, PayloadSource::Upload));
+        let stored_at = fleet.now;
+        fleet.run_pass(STATION, ROVER, 60);
+        assert!(newer.iter().all(|alias| fleet.has_header(ROVER, *alias)));
+        assert!(fleet.get_node(ROVER).headers.len() < 4000);
+        assert!(fleet.find_completeness(ROVER, 0, HOLE).unwrap().through >= stored_at);
+    }
+}
+
+#[test]
+fn a_change_of_intents_fetches_trimmed_headers_only_if_it_frees_space() {
+    let mut fleet = TestFleet::new();
+    fleet.set_capacity(ROVER, 4000);
+    let older = Vec::from_iter((0..128).map(|_| fleet.capture_observation(SCOUT, HOLE, 5)));
+    older.iter().for_each(|alias| fleet.store_payload(STATION, *alias, PayloadSource::Upload));
+    flood_station(&mut fleet);
+    let mut count_downloads = |sites: &[u32]| {
+        let declared_tiles = sites.iter().copied().map(get_tile).collect();
+        fleet.get_node(ROVER).exchange.set_interest(HeaderInterest { declared_tiles, ..HeaderInterest::default() });
+        fleet.run_pass(STATION, ROVER, 120);
+        fleet.traffic[&(STATION, ROVER)].header_count
+    };
+    assert!(count_downloads(&[0]) > 3000);
+    assert_eq!([&[0, 1][..], &[0, 2], &[0]].map(&mut count_downloads), [0; 3]);
+    assert_eq!(count_downloads(&[5]), older.len());
 }
