@@ -271,9 +271,15 @@ impl Node {
         self.role.list_intents(self.services.context.now)
     }
 
-    /// Returns the payloads whose eviction is decided but not yet durable. No pin can keep them.
+    /// Returns the payloads whose eviction is decided but not yet durable, or waits for their pins to expire. No further
+    /// pin can keep them.
     pub fn list_pending_deletions(&self) -> AliasSet {
-        self.services.inventory.iter_deleting().collect()
+        let Services { context, inventory, eviction, .. } = &self.services;
+        let mut pending: AliasSet = inventory.iter_deleting().collect();
+        for withheld in eviction.iter_withheld(context.now) {
+            pending.insert_all(&withheld.intersection(inventory.held()).difference(inventory.custody()));
+        }
+        pending
     }
 
     /// Sets what the next health record says for the driver. It changes no decision.

@@ -19,6 +19,10 @@ use crate::timer::has_elapsed;
 pub const PIN_MS: i64 = 120_000;
 /// Pins within this time share a group, which lasts until the latest of them may expire.
 const PIN_MERGE_MS: i64 = PIN_MS / 8;
+/// Queries omit a withheld payload for this long, in which its pins expire and a tick evicts it.
+const WITHHOLDING_MS: i64 = PIN_MS + 3 * PIN_MERGE_MS;
+/// A query that began before a payload was withheld can still pin it for this long.
+const WITHHOLDING_DELAY_MS: i64 = 3000;
 /// Each eviction ranks the whole cache, so it frees this fraction of the capacity beyond what is needed.
 const BATCH_DIVISOR: u64 = 16;
 /// The maximum number of bytes, beyond what is needed, that one eviction takes from pinned payloads.
@@ -176,12 +180,31 @@ pub fn spare_victims(victims: &[Victim], mut surplus_bytes: u64, is_needed: impl
 pub struct Eviction {
     /// What queries have listed.
     pins: PinSet<{ PIN_MS + PIN_MERGE_MS }, PIN_MERGE_MS>,
+    /// The pinned payloads whose space is needed. Queries omit them, because a repeated one would pin them for ever.
+    withheld: PinSet<WITHHOLDING_MS, 1000>,
     exhaustion: Option<Exhaustion>,
 }
 
 impl Eviction {
-    pub fn pin_payloads(&mut self, aliases: AliasSet, now: Timestamp) {
+    pub fn pin_payloads(&mut self, mut aliases: AliasSet, now: Timestamp) {
+        for (expires_at, withheld) in self.withheld.iter_groups(now) {
+            if has_elapsed(now, expires_at - WITHHOLDING_MS, WITHHOLDING_DELAY_MS) {
+                aliases.remove_all(withheld);
+            }
+        }
         self.pins.insert_all(&aliases, now);
+    }
+
+    /// Lets the pins of `aliases` expire, whatever queries follow.
+    pub fn withhold_payloads(&mut self, mut aliases: AliasSet, now: Timestamp) {
+        self.iter_withheld(now).for_each(|withheld| aliases.remove_all(withheld));
+        if !aliases.is_empty() {
+            self.withheld.insert_all(&aliases, now);
+        }
+    }
+
+    pub fn iter_withheld(&self, now: Timestamp) -> impl Iterator<Item = &AliasSet> {
+        self.withheld.iter_groups(now).map(|(_, withheld)| withheld)
     }
 
     pub fn has_pins(&self, now: Timestamp) -> bool {

@@ -64,7 +64,6 @@ fn headers_displace_listed_payloads_only_after_two_minutes() {
 }
 
 #[test]
-#[should_panic(expected = "the robot stays over its quota")]
 fn headers_fit_in_the_quota_of_a_robot_whose_whole_cache_stays_listed() {
     let (mut robot, cache) = fill_robot(true);
     for _ in 0..600 {
@@ -72,4 +71,29 @@ fn headers_fit_in_the_quota_of_a_robot_whose_whole_cache_stays_listed() {
         robot.advance_clock(1000);
     }
     assert!(robot.node.get_status().counters.evicted_count > 0, "the robot stays over its quota");
+}
+
+#[test]
+fn headers_displace_only_payloads_that_repeated_queries_have_omitted_for_two_minutes() {
+    let (mut robot, cache) = fill_robot(true);
+    let mut listings = Vec::new();
+    while robot.node.get_status().counters.evicted_count == 0 {
+        assert!(listings.len() < 140, "headers displaced no payload");
+        listings.push(cache.difference(&robot.node.list_pending_deletions()));
+        robot.pass_event(Event::Pinned { aliases: listings[listings.len() - 1].clone() });
+        robot.advance_clock(1000);
+    }
+    let evicted_count = robot.node.get_status().counters.evicted_count;
+    assert!(listings.len() >= 120 && evicted_count < cache.len() / 5);
+    assert!(listings.iter().all(|listed| *listed == listings[0] && listed.len() + evicted_count == cache.len()));
+    assert!(robot.node.list_pending_deletions().is_empty());
+}
+
+#[test]
+#[should_panic(expected = "the robot is over its quota")]
+fn headers_fit_in_the_quota_at_once_after_a_query_has_listed_the_whole_cache() {
+    let (mut robot, _) = fill_robot(true);
+    (0..10).for_each(|_| robot.advance_clock(1000));
+    let health = robot.node.build_health();
+    assert!(health.used_bytes <= health.capacity_bytes, "the robot is over its quota");
 }
