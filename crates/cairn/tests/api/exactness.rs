@@ -95,6 +95,10 @@ async fn the_client_refuses_an_intent_name_that_a_url_would_drop_and_the_node_ac
             "{response}"
         );
     }
+    let intents: serde_json::Value =
+        node.build_request("GET", "/v1/intents").send().await.unwrap().json().await.unwrap();
+    let names = intents["intents"].as_array().unwrap().iter().map(|intent| intent["name"].as_str().unwrap());
+    assert_eq!(Vec::from_iter(names), [".", "..", "progress"]);
 }
 
 #[tokio::test]

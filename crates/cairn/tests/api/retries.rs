@@ -185,3 +185,39 @@ async fn download_may_start_later_than_the_timeout_while_the_node_responds() {
     });
     assert!(client.get_payload(&header).await.unwrap() == payload);
 }
+
+/// Returns how many downloads and other requests a client starts before it gives up on a payload of 1 MiB, which the
+/// server never sends. With `answers_probes`, the server responds to every other request.
+async fn count_stalled_requests(answers_probes: bool) -> [usize; 2] {
+    let node = TestNode::start_robot();
+    let writer = node.build_client(Scope::Write);
+    let id = writer.put_observation(&build_parameters("scan", 0), "text/plain", vec![7; 1 << 20]).await.unwrap().id;
+    let header = writer.get_observation(&id).await.unwrap().header;
+    let options = ClientOptions { retry_count: 0, timeout: Duration::from_secs(2), ..ClientOptions::default() };
+    let (socket, client) = reserve_address("token", options);
+    let (listener, mut counts, mut streams) = (socket.listen(8).unwrap(), [0; 2], Vec::new());
+    let serve_requests = async {
+        while counts[0] + counts[1] < 10 {
+            let (mut stream, mut head) = (listener.accept().await.unwrap().0, Vec::new());
+            while !head.ends_with(b"\r\n\r\n") {
+                head.push(stream.read_u8().await.unwrap());
+            }
+            let is_probe = !head.starts_with(b"GET");
+            counts[usize::from(is_probe)] += 1;
+            if is_probe && answers_probes {
+                stream.write_all(b"HTTP/1.1 204 No Content\r\nConnection: close\r\n\r\n").await.unwrap();
+            }
+            streams.push(stream);
+        }
+    };
+    tokio::select! {
+        () = serve_requests => {}
+        result = client.get_payload(&header) => assert!(matches!(result, Err(Error::Timeout(_))), "{result:?}"),
+    }
+    counts
+}
+
+#[tokio::test]
+async fn stalled_download_ends_at_its_limit_or_with_a_silent_node_and_is_not_repeated() {
+    assert_eq!(tokio::join!(count_stalled_requests(true), count_stalled_requests(false)), ([1, 4], [1, 1]));
+}
