@@ -1,3 +1,4 @@
+mod captures;
 mod last_copies;
 mod relays;
 mod staging;
