@@ -179,7 +179,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A robot said that it was full after its backlog was saved](full-flag-outlasts-backlog.md)
 - [A full robot could not migrate its index](full-robot-cannot-upgrade.md)
 - [A full robot of 0.1.0 does not upgrade by itself (open)](full-robot-of-first-release-cannot-upgrade.md)
-- [A full table stores headers that its next write deletes](full-table-flips-headers.md)
+- [A full table stored headers that its next write deleted](full-table-flips-headers.md)
 - [A correction that is dated in the future hid a hazard](future-correction-hides-hazard.md)
 - [Ground without a cell centre had full recall, and its intent was never served](ground-without-cell-centre.md)
 - [A stored group of headers kept its old index of a kind](group-keeps-kind-index.md)
@@ -202,7 +202,8 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A plan of 2,400 bit/s delayed its own correction](keep-alive-outlasts-peers-timeout.md)
 - [No undo returned to the key before last](key-undo-loses-key.md)
 - [A kill on a full disk gave away the reserved space](kill-on-full-disk-loses-reserve.md)
-- [`known` valued withdrawn scans, and missed those in a narrow polygon (open at the edge of a wide one)](known-contradicts-scans.md)
+- [`known` valued withdrawn scans, and missed those in a narrow polygon](known-contradicts-scans.md)
+- [A scan at the edge of an area was neither known nor fetched](summary-without-footprint.md)
 - [Large numbers in `properties` came back rounded](large-property-is-rounded.md)
 - [The last copy was evicted or not sent](last-copies.md)
 - [Links in the bundle brought another fleet's observations into an archive](pack-links-import-other-fleet.md)
@@ -369,6 +370,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [An open link waited for uploads that another peer had failed to store](open-link-waits-for-unstored-upload.md)
 - [A robot without an address linked late on a pass with a high unpublished loss](robot-without-address-hears-no-loss.md)
 - [A full robot downloaded the same large payloads in every pass](full-robot-repeats-large-downloads.md)
+- [What captures had evicted was downloaded in every cycle, or never again](captures-evict-intents-payloads.md)
 - [A station that could not write a payload presented its archive as whole](unwritten-payload-is-not-missing.md)
 - [An upload delayed the first download of a slow pass](upload-buries-first-reply.md)
 - [A full station or a degraded link kept satellites from relaying](useless-link-blocks-relaying.md)

@@ -10,10 +10,9 @@ match its query and cover none of those. Its header arrived, and its payload nev
 **Fix.** A robot requests the distinct payloads and patches of a declared or occupied named area with the margin that a query
 searches. An intent for a named area whose margin has over three times its own cells is treated like one for a geometry.
 
-A wide scan that only touches the edge of a wide named area is still not fetched, and does not count in the recall.
+[A later fix](summary-without-footprint.md) gave every intent that margin, for the wide scans at the edge.
 
-**Test.** `an_intent_for_a_named_area_brings_the_hazards_at_its_edge` in `crates/cairn/tests/faults/answers.rs`, and
-`an_intent_for_a_named_area_has_its_exact_cells_unless_it_is_narrow` in `crates/cairn-model/src/query_area/tests.rs`.
+**Test.** `an_intent_for_a_named_area_brings_the_hazards_at_its_edge` in `crates/cairn/tests/faults/answers.rs`.
 
 **Cost.** A robot also downloads hazards and patches that lie up to about 200 m outside the area, with the low gain of a redundant
 payload. The effect on recall was not measured.

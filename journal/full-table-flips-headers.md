@@ -1,14 +1,22 @@
-# A full table stores headers that its next write deletes
+# A full table stored headers that its next write deleted
 
-Found by [the sixth audit](audit.md), and confirmed on the exchange of headers with a store in memory. **Open:** no fix has been built.
+**Found** by [the sixth audit](audit.md), and reproduced by a developer, a model, on real processes.
 
-**Symptom.** During a flood, a robot with space for 4,000 headers stored 640 that its next write deleted. A watch between the two writes reports them as new, and the next as removed. The audit found such watches equal to a query of the same moment.
+**Symptom.** A robot with space for about 3,000 headers met a backlog of 7,000. Its watches reported 2,048 pending entries and then removed them.
+Each change of an intent brought some of them again. The watches were equal to a query of the same moment.
 
-**Cause.** The table is trimmed only after a batch is written.
+**Cause.** Headers arrive newest first and the oldest are deleted, so the last batches before a trim were always its victims.
+Any change of the declared zones also lifted the limits that keep trimmed headers out of requests.
 
-**Designs.** Headers arrive newest first and the oldest are deleted, so the last batches before a trim are always its victims. Both
-designs were judged from the code. Delaying watches until a trim ends would stop them during a flood. Declining a source's older
-headers before the table is full needs room for the batches in flight: either tables that fit today would lose their history, or
-requests near the limit would carry too little to reach a claim.
+**Fix.** At 7/8 of its capacity a table raises those limits and its claims' `since`, as it did, but deletes nothing. It deletes only once
+other headers take it to 15/16. A request asks for at most 1/32 beyond the first mark, so the batches in flight end below the second.
+A change of the declared zones lifts a source's limit only if the headers that its older ones cannot displace take under 5/8.
 
-**Test.** `a_full_table_stores_no_header_that_its_next_write_deletes` is expected to fail.
+**A failed attempt.** Raising only the limits left the earlier claim with its whole history, and answers preferred that to newer ones.
+They were true, but did not say `lacks_history`.
+
+**Tests.** `a_full_table_stores_no_header_that_its_next_write_deletes`, `a_table_of_any_size_takes_no_more_of_a_flood_than_it_keeps_and_then_has_a_claim`
+and `a_change_of_intents_fetches_trimmed_headers_only_if_it_frees_space` in `cairn-core/src/headers/tests/floods.rs`.
+
+**Cost and limits.** A backlog that nearly fills a table takes more requests, each a second after the last. Newer headers still displace older ones,
+however recently those arrived. Several links at once, or a table of a few blocks, can pass both marks in one step.

@@ -10,6 +10,11 @@
 
 **Test.** `headers_displace_listed_payloads_only_after_two_minutes` in `cairn-core/src/tests/backlog/header_quota.rs`.
 
-**Cost, and what stays open.** If the unlisted part of the cache is smaller than the new headers, the robot exceeds `storage_bytes` until a pin expires or it admits a put.
-Queries that keep listing the whole cache prolong that: `headers_fit_in_the_quota_of_a_robot_whose_whole_cache_stays_listed` is expected to fail.
+**Second fix.** Queries that kept listing the whole cache renewed its pins for ever: `du` stayed at 102.5 MB of a quota of 100 MB, on real processes.
+The robot therefore chooses its victims among the pinned payloads at once, and withholds them from queries as if they were evicted.
+Their pins then expire. `headers_fit_in_the_quota_of_a_robot_whose_whole_cache_stays_listed` and
+`headers_displace_only_payloads_that_repeated_queries_have_omitted_for_two_minutes` show it.
+
+**Cost, and what stays open.** Answers omit those payloads two minutes before their deletion. Until then the robot exceeds `storage_bytes`:
+`headers_fit_in_the_quota_at_once_after_a_query_has_listed_the_whole_cache` is expected to fail.
 Two ways to keep both promises were judged from the code, and not built. Refusing the headers would hide hazards. Reserving their space in advance would take up to a tenth from every robot's cache.

@@ -1,4 +1,4 @@
-# `known` valued withdrawn scans, and missed those in a narrow polygon (open at the edge of a wide one)
+# `known` valued withdrawn scans, and missed those in a narrow polygon
 
 **Found** by models: two leads of the testers of answers, and two more in reading the code for them.
 
@@ -8,11 +8,9 @@
 | Most scans in a strip with one or two cell centres were missing. | A summary counts by the cells of the ground. | The ground of a narrow polygon has the cells that its boundary crosses, as that of a route does. |
 | A held scan beside a route or small polygon counted as missing for ever. | Its summary covered a crossed cell, and its payload did not match. | A summary does not count if its held payload shows that it does not match. |
 
-**Still open.** A scan that reaches into a wider area without covering a cell centre there is listed by a node that holds it. Other
-nodes do not count it, and an intent for a named area does not fetch it. A summary has no footprint, so no rule on its cells is exact.
-Counting the cells around the area too was rejected from the code: every scan beside the area would then lower the recall for ever.
+A scan at the edge of a wider area needed [a footprint in its summary](summary-without-footprint.md).
 
 **Test.** `a_superseded_scan_adds_nothing_to_the_known_value` and `known_has_the_scans_in_a_narrow_polygon_and_not_the_held_ones_beside_it`
-in `crates/cairn/tests/faults/answers.rs`. `known_has_the_scans_that_cover_no_cell_of_a_wide_area` is expected to fail.
+in `crates/cairn/tests/faults/answers.rs`.
 
 **Cost.** A query keeps the summaries of missing payloads in memory, and looks up their corrections. It was not measured.

@@ -9,12 +9,16 @@ operator retracted. After the valid one's eviction, the note had no `superseded_
 capture times, so if any correction survives it, the earliest or the latest does. Leaving retracted corrections out of the count
 was rejected, because a retraction can come after the eviction.
 
-A mark can still be lost if the 8 earliest and the 8 latest are all retracted, and one between them is not. The observation then
-counts as current. `a_deleted_correction_between_sixteen_retracted_ones_keeps_its_mark` shows that, and is expected to fail. No bounded
-choice avoids it, because any correction can turn out to be the only one that is not retracted. Without a bound, a robot that puts
-corrections in a loop would fill every disk.
+**Second fix.** A valid correction between two retracted runs still lost its mark, which a developer, a model, showed on real processes.
+A node therefore keeps 2,048 further corrections, shared by all observations. Beyond those it forgets retracted ones first, and then those with
+the least time between their neighbours. So a correction between two floods keeps its mark, as do the ends of each flood.
 
-**Test.** `a_run_of_corrections_displaces_no_mark_from_before_or_after_it` in `crates/cairn-store/tests/store/area_scans.rs`,
-which failed before the fix.
+**Still open.** Beyond that limit, the operator can later retract every correction that the node has kept, and spare one that it has forgotten.
+The observation then counts as current until the node fetches that header again. No bounded choice avoids it, because any correction
+can turn out to be the only one that is not retracted. Without a bound, a robot that puts corrections in a loop would fill every disk.
+`each_of_a_run_of_three_thousand_deleted_corrections_keeps_its_mark` is expected to fail.
 
-**Cost.** None.
+**Tests.** `a_deleted_correction_between_sixteen_retracted_ones_keeps_its_mark`, `runs_of_corrections_displace_no_mark_from_before_between_or_after_them`
+and `retracted_corrections_displace_no_mark_from_among_them` in `crates/cairn-store/tests/store/area_scans.rs`.
+
+**Cost.** An estimated 250 KB of the index at the limit, and a longer `superseded_by`.
