@@ -67,10 +67,11 @@ pub enum LinkEvent<'a> {
     PayloadsUnstored(&'a AliasSet),
     /// The driver could not read this transfer, so an earlier `PayloadSent` of it no longer holds.
     TransferFailed(&'a Transfer),
-    /// The peer has stated that it durably holds this range.
+    /// The peer has stated that it durably holds this range. `was_held` says that it had the range before the offer.
     RangeConfirmed {
         alias: Alias,
         range: ByteRange,
+        was_held: bool,
     },
 }
 

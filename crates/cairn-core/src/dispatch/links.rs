@@ -261,7 +261,7 @@ fn route_message(
             for entry in acknowledged.entries {
                 entry.validate()?;
                 services.links[peer].record_acknowledgement(entry.alias());
-                let event = LinkEvent::RangeConfirmed { alias: entry.alias(), range: entry.range() };
+                let event = LinkEvent::RangeConfirmed { alias: entry.alias(), range: entry.range(), was_held: false };
                 role.handle_link_event(services, peer, event);
             }
         }
@@ -314,7 +314,7 @@ fn apply_reply(
     }
     for transfer in services.links[peer].scheduler_mut().apply_reply(reply)? {
         record_peer_copy(services, role, peer, &transfer);
-        let event = LinkEvent::RangeConfirmed { alias: transfer.item.alias, range: transfer.range };
+        let event = LinkEvent::RangeConfirmed { alias: transfer.item.alias, range: transfer.range, was_held: true };
         role.handle_link_event(services, peer, event);
     }
     Ok(())

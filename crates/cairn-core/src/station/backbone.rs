@@ -35,6 +35,8 @@ const MAX_LAG_MS: f64 = 6000.0;
 /// Only a link below this share of the station's highest rate can lag. Among equal links, a longer queue holds what a
 /// comparison of holdings has found, and each change of the lag causes further comparisons.
 const MAX_LAGGING_RATE_SHARE: f64 = 0.75;
+/// Exceeds the longest interval at which a link retries a payload that could not be read.
+const READ_FAILURE_HOLD_MS: i64 = 300_000;
 /// A first copy may leave this much later than estimated, behind the transfers that are under way.
 const FIRST_COPY_MARGIN_MS: f64 = 60_000.0;
 /// The rate of an ample link, as a multiple of one station's share of the robots' upload capacity.
@@ -70,6 +72,9 @@ struct Link {
     was_full: bool,
     backlog_cycles: f64,
     is_lagging: bool,
+    /// When a payload for it last could not be read, for [`READ_FAILURE_HOLD_MS`].
+    read_failed_at: Option<Timestamp>,
+    is_failing: bool,
     /// Whether it still sends what its peer missed before it opened.
     is_repairing: bool,
     /// When the first copies that were assigned to it will have left.
@@ -122,7 +127,7 @@ impl Backbone {
         self.has_full_robot = custody_shares.any(|share| share > MAX_ROBOT_CUSTODY_SHARE);
     }
 
-    /// Takes the load of every open link to a station. Returns whether any has become slow or lagging, or has recovered.
+    /// Takes the load of every open link to a station. Returns whether any has become slow, lagging or failing, or has recovered.
     pub fn update_links(&mut self, loads: &[LinkLoad], now: Timestamp, cycle_ms: i64) -> bool {
         self.links.retain(|peer, _| loads.iter().any(|load| load.peer == *peer));
         self.is_pacing = false;
@@ -141,7 +146,10 @@ impl Backbone {
             let is_slow = !is_ample && has_backlog;
             let max_lag_ms = if link.is_lagging { MAX_LAG_MS / 6.0 } else { MAX_LAG_MS };
             let is_lagging = load.rate < max_lagging_rate && load.backlog_ms - min_backlog_ms > max_lag_ms;
-            has_changed |= (is_slow, is_lagging) != (link.is_slow, link.is_lagging);
+            link.read_failed_at.take_if(|time| has_elapsed(now, *time, READ_FAILURE_HOLD_MS));
+            let is_failing = link.read_failed_at.is_some();
+            has_changed |= (is_slow, is_lagging, is_failing) != (link.is_slow, link.is_lagging, link.is_failing);
+            link.is_failing = is_failing;
             link.is_lagging = is_lagging;
             link.is_ample = is_ample;
             link.is_slow = is_slow;
@@ -155,6 +163,15 @@ impl Backbone {
             }
         }
         has_changed
+    }
+
+    pub fn record_failed_read(&mut self, peer: NodeId, now: Timestamp) {
+        self.links.entry(peer).and_modify(|link| link.read_failed_at = Some(now));
+    }
+
+    /// Returns whether other stations can count on this one to forward payloads to `peer`.
+    pub fn is_forwarding(&self, peer: NodeId) -> bool {
+        self.links.get(&peer).is_none_or(|link| !link.is_slow && !link.is_failing)
     }
 
     pub fn is_slow(&self, peer: NodeId) -> bool {

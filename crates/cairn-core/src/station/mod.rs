@@ -480,7 +480,10 @@ impl RoleHandler for Station {
             LinkEvent::Refresh if services.links[peer].is_backbone() => {
                 self.replication.send_digest(services, peer, true)
             }
-            LinkEvent::TransferFailed(transfer) => self.relay.remove_carried(transfer.item.alias),
+            LinkEvent::TransferFailed(transfer) => {
+                self.relay.remove_carried(transfer.item.alias);
+                self.backbone.record_failed_read(peer, services.context.now);
+            }
             LinkEvent::DeliveriesListed(aliases) => self.backbone.record_delivered(peer, aliases),
             LinkEvent::PayloadsUnstored(aliases) => self.relay.remove_unstored(peer, aliases),
             LinkEvent::InventoryReceived(aliases) => {

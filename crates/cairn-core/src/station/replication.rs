@@ -179,10 +179,10 @@ pub fn divide_air_time(services: &mut Services) {
     }
 }
 
-/// Tells each linked station of the others. It leaves out slow links, and marks lagging ones, so that the neighbours
+/// Tells each linked station of the others. It leaves out slow links and those whose reads fail, and marks lagging ones, so that the neighbours
 /// forward to their peers too.
 pub fn broadcast_neighbors(context: &Context, backbone: &Backbone, links: &mut LinkTable) {
-    let peers = links.iter_peers(Role::Station).filter(|peer| !backbone.is_slow(*peer));
+    let peers = links.iter_peers(Role::Station).filter(|peer| backbone.is_forwarding(*peer));
     let neighbors = Neighbors {
         stations: peers.map(|peer| peer.0.into()).collect(),
         lagging: backbone.iter_lagging().map(|peer| peer.0.into()).collect(),

@@ -69,6 +69,28 @@ fn station_behind_one_whose_writes_fail_is_a_relay_target() {
     assert!(requests_relay_past_neighbor(1 << 30), "no relay request for the station behind the failed writes");
 }
 
+#[test]
+fn station_whose_reads_fail_lists_no_neighbor_until_they_work() {
+    let mut station = Harness::new(STATION);
+    station.open_link(SECOND_STATION);
+    station.advance_clock(5000);
+    station.store_in_custody(0);
+    station.pass_reply(SECOND_STATION, OfferStatus::Granted);
+    let mut transfers = Vec::new();
+    station.node.poll_transfers(station.now, SECOND_STATION, u64::MAX, 0, &mut transfers);
+    station.take_sent(SECOND_STATION);
+    station.pass_event(Event::TransferFailed { peer: SECOND_STATION, transfer: transfers.remove(0) });
+    let mut neighbor_counts = Vec::new();
+    for _ in 0..80 {
+        station.advance_clock(5000);
+        neighbor_counts.extend(station.take_sent(SECOND_STATION).into_iter().filter_map(|message| match message {
+            Message::Neighbors(neighbors) => Some(neighbors.stations.len()),
+            _ => None,
+        }));
+    }
+    assert_eq!(neighbor_counts, [0, 1]);
+}
+
 /// A robot whose clock is `offset_ms` ahead captures an observation 48 s before the end of a pass, and needs 38 s to
 /// upload it. Returns the payload bytes that arrive before the pass ends.
 fn count_uploaded_bytes(offset_ms: i64) -> u32 {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use cairn_model::fleet::{Member, Role};
+use cairn_model::message::Reply;
 
 use super::*;
 
@@ -247,4 +248,42 @@ fn linked_satellite_that_cannot_deliver_does_not_keep_an_upload_from_an_overlapp
     let mut transfers = Vec::new();
     robot.node.poll_transfers(robot.now, SECOND_SATELLITE, u64::MAX, 0, &mut transfers);
     assert_eq!(Vec::from_iter(transfers.iter().map(|transfer| transfer.item.alias)), [create_alias(0)]);
+}
+
+/// Runs a pass in which the satellite `peer` has the first chunk of observation 0 and no space for the rest, or all of it
+/// if `has_rest`. Returns the offsets of the uploads that it is offered.
+fn run_pass_with_held_chunk(robot: &mut Harness, peer: NodeId, has_rest: bool) -> Vec<u32> {
+    robot.take_sent(peer);
+    robot.open_link(peer);
+    let mut offsets = Vec::new();
+    while let messages = robot.take_sent(peer)
+        && !messages.is_empty()
+    {
+        for message in messages {
+            let Message::Offer(offer) = message else { continue };
+            let uploads = offer.entries.iter().filter(|entry| entry.get_class() == Archive);
+            offsets.extend(uploads.map(|entry| entry.range().start));
+            let is_held = |entry: &OfferEntry| has_rest || entry.range().end <= CHUNK_BYTES;
+            let get_status = |entry| if is_held(entry) { OfferStatus::Held } else { OfferStatus::NoSpace };
+            let statuses = offer.entries.iter().map(|entry| get_status(entry).into()).collect();
+            robot.pass_message(peer, Message::Reply(Reply { statuses, ..Reply::default() }));
+        }
+    }
+    robot.pass_event(Event::LinkClosed { peer });
+    offsets
+}
+
+#[test]
+fn range_that_a_satellite_only_confirms_again_goes_to_the_next_unless_it_completes_the_upload() {
+    for (has_rest, expected_offset) in [(false, Some(0)), (true, None)] {
+        let mut robot = create_origin();
+        // An acknowledged middle chunk makes the first one a range of its own.
+        robot.open_link(SECOND_SATELLITE);
+        let entry = OfferEntry::new(create_alias(0), SIZE_BYTES, &(CHUNK_BYTES..2 * CHUNK_BYTES), Archive);
+        robot.pass_message(SECOND_SATELLITE, Message::Acknowledge(Offer { entries: vec![entry], ..Offer::default() }));
+        robot.pass_event(Event::LinkClosed { peer: SECOND_SATELLITE });
+        assert_eq!(run_pass_with_held_chunk(&mut robot, SATELLITE, has_rest), [0, 2 * CHUNK_BYTES]);
+        let offsets = run_pass_with_held_chunk(&mut robot, SECOND_SATELLITE, false);
+        assert_eq!(offsets.first().copied(), expected_offset, "has_rest {has_rest}");
+    }
 }
