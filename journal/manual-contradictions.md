@@ -1,0 +1,18 @@
+# The manual contradicted itself in seventeen places
+
+Found by a model that listed the promises, by reading. Where two pages differed on data or answers, the stronger promise had to stand unless it is impossible.
+Otherwise the wrong page was corrected.
+
+**A wrong first attempt.** 1ea3b4d made five sentences follow the code without showing that the stronger one is impossible. Each was judged again:
+
+| Contradiction | Result | Why |
+| --- | --- | --- |
+| An answer "says how old it is", but `complete_through` can be null | Restored | Every answer has its entries' ages and the last contact. No node can know what it lacks before a station has told it, so a null there is the true statement. |
+| Clocks "affect only efficiency", but can postdate `complete_through` | Restored, with that exception | A node whose clock and all its peers' are ahead by the same amount sees exactly what it would see at that later time. Receipts and custody depend on no clock since [the ancestry errs towards void](record-order.md). |
+| Copies that are no longer saved return to custody, but a robot may evict them | Restored for the origin's copy and for possible last copies | After one station's loss, a robot's whole cache can be copies that another station still holds. Custody of all of them would refuse new captures, which have no copy at all, so both promises cannot hold on a full disk. |
+| A station that catches up "still signs receipts", but not before it has met a peer | The rule that withholds receipts stands | It is the one that protects data. A receipt can only leave over a link, so waiting for one costs nothing. |
+| The order is class and score, or class, deadline and score | The page without deadlines was wrong | It concerns neither data nor answers. A deadline is how a payload that an intent names, or a last copy, gets the highest rank in its class. |
+
+The other twelve were wrong or incomplete statements of behaviour that no promise opposes.
+
+**Test.** None: these are sentences.
