@@ -106,11 +106,13 @@ impl Config {
 /// Opens the store, and applies the operator's records in it to `assembler`. The result follows the manifest then in force.
 fn open_with_manifest(store_config: &StoreConfig, assembler: &mut Assembler) -> Result<(Store, RestoredState)> {
     loop {
-        let fleet = assembler.get_fleet();
+        let (fleet, number) = (assembler.get_fleet(), assembler.get_manifest_number());
         let (store, mut restored) = Store::open(&StoreConfig { fleet: fleet.clone(), ..store_config.clone() })?;
         assembler.restore_records(&mut restored.entries);
-        // Of the manifest, only the kinds decide what an opening restores.
-        if assembler.take_changes().fleet.is_none_or(|next| next.model == fleet.model) {
+        // The kinds decide what an opening restores, and the members' keys what it takes back from the quarantine.
+        let may_take_back =
+            assembler.get_manifest_number() != number && store.read_damage_report()?.quarantine.has_records();
+        if assembler.take_changes().fleet.is_none_or(|next| next.model == fleet.model) && !may_take_back {
             store.set_fleet(assembler.get_fleet());
             return Ok((store, restored));
         }

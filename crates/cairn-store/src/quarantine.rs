@@ -42,6 +42,12 @@ pub struct QuarantineSummary {
     pub may_lack_records: bool,
 }
 
+impl QuarantineSummary {
+    pub fn has_records(&self) -> bool {
+        self.record_count > 0 || !self.unidentified_files.is_empty()
+    }
+}
+
 pub struct Quarantine {
     path: PathBuf,
     /// The part of the node's reserve that is set aside for this directory.

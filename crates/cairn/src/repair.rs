@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use cairn_node::config::Config;
 use cairn_node::fleet::Bundle;
-use cairn_store::{OwnerFleet, RepairReport, StoreConfig, check_directory, repair_directory};
+use cairn_store::{IndexView, OwnerFleet, RepairReport, StoreConfig, check_directory, repair_directory};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -24,7 +24,7 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
-    let Bundle { config, id, assembler, credentials, keyring, .. } = Bundle::load(&arguments.bundle_directory)?;
+    let Bundle { config, id, mut assembler, credentials, keyring, .. } = Bundle::load(&arguments.bundle_directory)?;
     let directory = &config.data_directory;
     // Even a check makes SQLite create files, which a node that runs as another user could not open.
     if let Ok(metadata) = directory.metadata() {
@@ -33,6 +33,11 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
             owner_id == user_id,
             "data directory {directory:?} belongs to user id {owner_id}; run this as that user, not as {user_id}"
         );
+    }
+    // The stored manifest may have keys that the bundle's lacks. The repair itself deals with an unreadable index.
+    if let Ok(Some(index)) = IndexView::open(directory) {
+        assembler.restore_records(&mut index.read_entries().unwrap_or_default());
+        assembler.take_changes();
     }
     let mut store_config = StoreConfig::new(directory, id, assembler.get_fleet(), config.storage_bytes);
     store_config.owner_fleet = Some(OwnerFleet { hash: blake3::hash(&credentials.ca_certificate), signer: keyring });

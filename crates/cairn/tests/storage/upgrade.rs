@@ -97,3 +97,39 @@ fn headers_that_a_migration_could_not_index_are_indexed_once_the_manifest_has_th
     assert!(expected > 0);
     assert_eq!(count_headers(&[0, usize::MAX, usize::MAX]), [0, expected, expected]);
 }
+
+/// A bundle of release 0.3.0 has no `received.records`, so only the index has the later manifests.
+#[tokio::test]
+async fn the_first_start_or_repair_takes_back_the_quarantined_record_of_a_later_robot() {
+    for is_repair in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let (station, fleet) = (copy_bundle("4119570", "north", directory.path()), directory.path().join("fleet"));
+        let released_fleet = get_release_directory("4119570").join("fleet");
+        assert!(Command::new("cp").arg("-r").args([&released_fleet, &fleet]).status().unwrap().success());
+        let run_fleet_command = |arguments: &[&str]| {
+            let output = Command::new(BINARY).arg("fleet").args(arguments).env("CAIRN_FLEET", &fleet).output().unwrap();
+            assert!(output.status.success(), "{output:?}");
+        };
+        run_fleet_command(&["add", "later", "--role", "robot", "--storage-gb", "1"]);
+        let node = NodeProcess::start(&station);
+        run_fleet_command(&["publish", "--url", &node.url, "--token", &node.token]);
+        drop(node);
+        let _ = fs::remove_file(station.join("received.records"));
+
+        let robot = fleet.join("bundles/later");
+        edit_config(&robot, |config| config["api"]["listen"] = "127.0.0.1:0".into());
+        let id = put_payload(&NodeProcess::start(&robot).build_client(), vec![1; 5000]).await.unwrap();
+        let quarantined_path = station.join("data/quarantine/unidentified-0-0");
+        fs::create_dir_all(quarantined_path.parent().unwrap()).unwrap();
+        fs::copy(robot.join("data/segments/00000000"), &quarantined_path).unwrap();
+
+        if is_repair {
+            let (is_success, output) = run_on_bundle("repair", &station, &[]);
+            assert!(is_success && !quarantined_path.exists(), "{output}");
+        }
+        let node = NodeProcess::start(&station);
+        assert!(!quarantined_path.exists());
+        let client = node.build_client();
+        client.get_payload(&client.get_observation(&id).await.unwrap().header).await.unwrap();
+    }
+}
