@@ -383,3 +383,4 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Two nodes with a working path never linked](working-path-never-links.md)
 - [A write error inside a payload was ignored](write-error-inside-payload.md)
 - [A zeroed segment went unreported when the index was lost too](zeroed-segment-without-index.md)
+- [An upgrade left intact records in the quarantine, and called them damaged](quarantine-waits-for-second-start.md)
