@@ -14,14 +14,16 @@ Fault = Literal["drop", "truncate", "corrupt", 404, 429, 502] | None
 
 
 @contextmanager
-def start_proxy(node: Endpoint, choose_fault: Callable[[str], Fault]) -> Iterator[Endpoint]:
-    """Forward every request to `node`, and then apply the fault that `choose_fault` returns for its path."""
+def start_proxy(
+    node: Endpoint, choose_fault: Callable[[str], Fault], edit_body: Callable[[bytes], bytes] = bytes
+) -> Iterator[Endpoint]:
+    """Forward every request to `node`, and then apply `edit_body` and the fault that `choose_fault` gives its path."""
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
             content = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             response = upstream.request(self.command, self.path, headers=dict(self.headers), content=content)
-            fault, body = choose_fault(self.path), response.content
+            fault, body = choose_fault(self.path), edit_body(response.content)
             if fault == "drop":
                 return
             self.send_response_only(fault if isinstance(fault, int) else response.status_code)

@@ -44,7 +44,7 @@ pub struct Status {
     pub awaited_stations: Vec<NodeId>,
     /// The observations that a station knows to exist, and lacks.
     pub missing_count: u64,
-    /// The part of `missing_count` that is not ordinary replication lag.
+    /// The part of `missing_count` that the station has lost or refused, or lacked on a new or restored disk.
     pub unrecovered_count: u64,
     /// The streams of which the node holds a payload, apart from those that a station has retired.
     pub live_stream_count: u64,

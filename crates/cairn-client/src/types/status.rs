@@ -100,7 +100,7 @@ pub struct Archive {
     /// How often a check has found a pack that had lost payloads, or a damaged index, since the station's index was built.
     #[serde(default)]
     pub damaged_object_count: u64,
-    /// The part of `missing_count` that the station has lost, refused or missed while it was down.
+    /// The part of `missing_count` that the station has lost or refused. After a new or restored disk, that is all it lacked.
     #[serde(default)]
     pub unrecovered_count: u64,
 }

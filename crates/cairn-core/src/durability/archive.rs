@@ -392,6 +392,7 @@ impl Archive {
             has_new_incarnation = self.incarnations.check_receipt(stream, &receipt, &held, nonce);
             let mut missing = AliasSet::new();
             missing.insert_stream(stream, receipt.sequences.to_bitmap().unwrap_or_default() - held);
+            self.missing.clear_missed(&missing);
             if !self.missing.filter_unknown(&missing).is_empty() {
                 self.missing.insert_aliases(&missing);
                 self.completeness.record_unknown_loss();

@@ -17,6 +17,8 @@ struct StoredMissing {
     awaited: EncodedStream,
     #[prost(message, required, tag = "2")]
     expired: EncodedStream,
+    #[prost(message, optional, tag = "3")]
+    missed: Option<EncodedStream>,
 }
 
 #[derive(Default)]
@@ -25,6 +27,8 @@ pub struct MissingPayloads {
     awaited: AliasSet,
     /// No valid receipt has listed these for a cycle, so the station does not wait for them.
     expired: AliasSet,
+    /// The part of `awaited` and `expired` that the station has neither held nor refused.
+    missed: AliasSet,
     /// Since when no valid receipt lists any of `awaited`, and no more has been added to it.
     unreceipted_since: Option<Timestamp>,
     /// The streams whose entries differ from the disk.
@@ -40,7 +44,8 @@ impl MissingPayloads {
     /// The inverse of [`Self::encode_entry`]. `held` has what the station has stored since that entry was written.
     pub fn restore_entry(&mut self, stream: StreamId, value: &[u8], held: &SequenceSet) {
         let stored = StoredMissing::decode(value).unwrap_or_default();
-        for (aliases, encoded) in [(&mut self.awaited, stored.awaited), (&mut self.expired, stored.expired)] {
+        let missed = (&mut self.missed, stored.missed.unwrap_or_default());
+        for (aliases, encoded) in [(&mut self.awaited, stored.awaited), (&mut self.expired, stored.expired), missed] {
             let sequences = encoded.to_bitmap().unwrap_or_default();
             self.changed_streams.extend((!sequences.is_disjoint(held)).then_some(stream));
             aliases.insert_stream(stream, sequences - held);
@@ -51,7 +56,8 @@ impl MissingPayloads {
     pub fn encode_entry(&self, stream: StreamId) -> Option<Vec<u8>> {
         let [awaited, expired] = [&self.awaited, &self.expired]
             .map(|aliases| EncodedStream::new(stream, aliases.get_stream(stream).unwrap_or(&SequenceSet::new())));
-        self.contains_stream(stream).then(|| StoredMissing { awaited, expired }.encode_to_vec())
+        let missed = self.missed.get_stream(stream).map(|sequences| EncodedStream::new(stream, sequences));
+        self.contains_stream(stream).then(|| StoredMissing { awaited, expired, missed }.encode_to_vec())
     }
 
     pub fn take_changed_streams(&mut self) -> BTreeSet<StreamId> {
@@ -84,8 +90,29 @@ impl MissingPayloads {
         self.awaited.len() + self.expired.len() + self.filter_unknown(aliases).len()
     }
 
-    /// Makes the station wait for `aliases`.
+    pub fn count_missed(&self) -> u64 {
+        self.missed.len()
+    }
+
+    /// Makes the station wait for `aliases`, which it has lost or refused.
     pub fn insert_aliases(&mut self, aliases: &AliasSet) {
+        self.clear_missed(aliases);
+        self.await_aliases(aliases);
+    }
+
+    /// Makes the station wait for `aliases`, which it has never held unless they are known to be missing.
+    pub fn insert_missed(&mut self, aliases: &AliasSet) {
+        self.missed.insert_all(&self.filter_unknown(aliases));
+        self.await_aliases(aliases);
+    }
+
+    /// Notes that the station has held or refused `aliases`.
+    pub fn clear_missed(&mut self, aliases: &AliasSet) {
+        self.changed_streams.extend(aliases.intersection(&self.missed).iter_streams().map(|(stream, _)| stream));
+        self.missed.remove_all(aliases);
+    }
+
+    fn await_aliases(&mut self, aliases: &AliasSet) {
         if aliases.is_empty() {
             return;
         }
@@ -97,6 +124,7 @@ impl MissingPayloads {
 
     pub fn remove_alias(&mut self, alias: Alias) {
         if self.awaited.remove(alias) || self.expired.remove(alias) {
+            self.missed.remove(alias);
             self.changed_streams.insert(alias.stream);
         }
     }
@@ -110,7 +138,7 @@ impl MissingPayloads {
         for (stream, sequences) in self.expired.iter_streams() {
             receipted.insert_stream(stream, sequences & find_receipted(stream));
         }
-        self.insert_aliases(&receipted);
+        self.await_aliases(&receipted);
         let is_receipted =
             |(stream, sequences): (StreamId, &SequenceSet)| !sequences.is_disjoint(&find_receipted(stream));
         if self.awaited.is_empty() || self.awaited.iter_streams().any(is_receipted) {

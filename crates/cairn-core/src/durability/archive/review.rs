@@ -83,7 +83,12 @@ impl Archive {
         let own = OwnDisk { station: view.context.id(), record: self.incarnations.get_record() };
         let count_known = || view.count_known_items() + self.streams.count_retired_items();
         if self.completeness.record_exchange(exchange, &view.list_reports(), own, count_known) {
-            self.missing.insert_aliases(&view.collect_missing());
+            // A new or restored disk cannot tell what the station had held.
+            if own.record.history.as_ref().is_some_and(|history| history.is_recovering) {
+                self.missing.insert_aliases(&view.collect_missing());
+            } else {
+                self.missing.insert_missed(&view.collect_missing());
+            }
             self.needs_summary_review = true;
         }
     }
@@ -112,9 +117,9 @@ impl Archive {
         missing_count.max(self.completeness.get_restoring_item_count().saturating_sub(held_count))
     }
 
-    /// Returns the number of observations that this station has lost, refused or found missing in a comparison, and lacks.
+    /// Returns the number of observations that this station has lost or refused, and lacks.
     pub fn count_unrecovered(&self) -> u64 {
-        self.missing.count_union(&self.unannounced_losses)
+        self.missing.count_union(&self.unannounced_losses) - self.missing.count_missed()
     }
 
     /// Notes that the disk accepts no writes. What the station lacks is then refused, and not merely on its way.

@@ -219,3 +219,22 @@ fn station_plans_deliveries_of_readable_payloads_alone_until_the_outage_ends() {
         assert_eq!(list_planned(&mut station), [better], "{unreadable:?}");
     }
 }
+
+#[test]
+fn unrecovered_count_omits_what_a_restarted_station_has_missed_and_includes_what_its_disk_has_lost() {
+    let keep_disk: fn(&mut Harness) = Harness::restart_node;
+    for (is_restored, start_node, expected) in
+        [(false, keep_disk, (1, 0)), (true, keep_disk, (2, 2)), (false, wipe_disk, (2, 2))]
+    {
+        let [mut station, mut holder] = create_stations(is_restored);
+        holder.store_in_custody(1);
+        start_node(&mut station);
+        for _ in 0..2 {
+            run_contacts(&mut station, &mut holder);
+            let status = station.node.get_status();
+            assert!(status.is_catching_up);
+            assert_eq!((status.missing_count, status.unrecovered_count), expected, "is_restored {is_restored}");
+            station.restart_node();
+        }
+    }
+}
