@@ -1,6 +1,8 @@
 //! Reading the index of any release from outside its node, which may be running. It takes no lock of the directory, and
 //! creates or changes no file, so it also works on a read-only mount and as another user.
 
+use std::fs::File;
+use std::io::Read;
 use std::path::Path;
 
 use bytes::Bytes;
@@ -17,12 +19,17 @@ use crate::error::{Result, ignore_not_found};
 use crate::identity::Identity;
 use crate::index::damage::{read_damaged_ranges, read_losses};
 use crate::index::migrations::needs_upgrade;
+use crate::index::page_checksum::PAGE_BYTES;
 use crate::index::read::read_entries;
 use crate::index::row::visit_rows;
 use crate::index::{INDEX_FILE, LOG_FILE, SHARED_MEMORY_FILE};
 use crate::packs::{ArchiveState, read_archive_state};
 use crate::record::Records;
 use crate::upgrade::{estimate_required_bytes, list_evictable_records, measure_available_bytes, sum_payload_bytes};
+
+const LOG_HEADER_BYTES: usize = 32;
+/// The lowest bit gives the byte order of the checksums.
+const LOG_MAGIC_NUMBERS: [u32; 2] = [0x377f_0682, 0x377f_0683];
 
 pub struct IndexView {
     connection: Connection,
@@ -48,6 +55,19 @@ pub struct ListedPayload {
     pub is_packed: bool,
 }
 
+/// Returns whether the log has only a header, or an invalid one. SQLite's recovery ignores such a header, so a reader
+/// without write access to the shared memory takes it for a concurrent change, and retries until it fails.
+fn has_unusable_log(path: &Path) -> bool {
+    let mut bytes = Vec::new();
+    let read_result = File::open(path).and_then(|file| file.take(LOG_HEADER_BYTES as u64 + 1).read_to_end(&mut bytes));
+    // SQLite meets the error again, and classifies it.
+    if read_result.is_err() || bytes.len() < LOG_HEADER_BYTES {
+        return false;
+    }
+    let has_magic_number = LOG_MAGIC_NUMBERS.iter().any(|number| bytes[..4] == number.to_be_bytes());
+    bytes.len() == LOG_HEADER_BYTES || !has_magic_number || bytes[8..12] != (PAGE_BYTES as u32).to_be_bytes()
+}
+
 impl IndexView {
     /// Returns `None` if the directory has no index.
     pub fn open(directory: &Path) -> Result<Option<Self>> {
@@ -56,7 +76,7 @@ impl IndexView {
             return Ok(None);
         }
         // By default, even a reader creates or updates the log's shared memory.
-        let log_bytes = read_length(LOG_FILE)?;
+        let log_bytes = read_length(LOG_FILE)?.filter(|_| !has_unusable_log(&directory.join(LOG_FILE)));
         let is_shared = read_length(SHARED_MEMORY_FILE)? > Some(0) && log_bytes.is_some();
         let parameter = match (is_shared, log_bytes > Some(0)) {
             (true, _) => "readonly_shm=1",
@@ -67,6 +87,8 @@ impl IndexView {
         let escaped_path: String = path_bytes.iter().map(|byte| format!("%{byte:02x}")).collect();
         let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
         let connection = Connection::open_with_flags(format!("file:{escaped_path}?{parameter}"), flags)?;
+        // Closing would delete a log that has no valid commit.
+        connection.set_db_config(rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
         if !is_shared {
             connection.pragma_update(None, "locking_mode", "EXCLUSIVE")?;
         }

@@ -5,6 +5,7 @@ mod area_scans;
 mod crashes;
 mod damage;
 mod header_table;
+mod index_views;
 mod ownership;
 mod power_losses;
 mod queries;
