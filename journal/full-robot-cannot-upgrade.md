@@ -10,5 +10,4 @@
 
 **Test.** `full_disk::a_killed_robot_starts_on_a_full_disk_again_and_again` in cairn.
 
-**Still open.** A robot of 0.1.0 that is full of unsaved observations has nothing to evict, and the migration rewrites every row. A rebuild needs less room, because it first deletes the index.
-It is no safe fallback for that reason: where it also ran out of room, neither release could start. `full_disk::a_full_robot_of_the_first_release_starts_...` is expected to fail.
+A robot that has nothing to evict [migrates without a log](full-robot-of-first-release-cannot-upgrade.md).

@@ -1,7 +1,7 @@
 //! Migrating the index of an earlier release. Until the migration is certain to finish, that release can still start.
 //!
 //! The transaction's pages go to SQLite's log first. The commit follows only if the disk also has room to copy them
-//! into the index.
+//! into the index. The migration of release 0.1.0's index rewrites every row, so on a full disk it does without the log.
 
 use std::io;
 use std::path::Path;
@@ -19,12 +19,17 @@ use crate::index::read::read_alias_set;
 use crate::index::row::visit_rows;
 use crate::payload_store::PayloadStore;
 use crate::record::{Location, Records};
+use crate::recovery::{Salvage, finish_rebuild};
 
 /// For the identity files and the commit's last page.
 const COMMIT_MARGIN_BYTES: u64 = 4 * PAGE_BYTES as u64;
 /// For the tables that migrations create empty. Those since release 0.1.0 take 148 KiB in both the log and the index, to
 /// which [`COMMIT_MARGIN_BYTES`] adds. Twice the size of that release's empty index has 80 KiB to spare.
 const NEW_TABLE_BYTES: u64 = ((2 * 148 - 80) << 10) + COMMIT_MARGIN_BYTES;
+/// A migration without a log keeps the old and the new version of each page in memory.
+const MAX_UNLOGGED_INDEX_BYTES: u64 = 256 << 20;
+/// Bounds the size of one payload in a [`Salvage`], and of its rows in a rebuild until that has found its record.
+const SALVAGED_PAYLOAD_BYTES: u64 = 128;
 
 pub fn measure_available_bytes(directory: &Path) -> u64 {
     measure_file_system(directory).map_or(u64::MAX, |space| space.available_bytes)
@@ -88,15 +93,19 @@ pub fn upgrade_index(
     tracing::info!(required_bytes, available_bytes, has_evicted, "migrating the index");
     let prepare_commit = || {
         connection.cache_flush()?;
-        let file_bytes = config.directory.join(INDEX_FILE).metadata()?.len();
-        let growth_bytes = read_index_bytes(&connection)?.saturating_sub(file_bytes);
-        if measure_available_bytes(&config.directory) < growth_bytes + COMMIT_MARGIN_BYTES {
-            return Err(io::Error::from(io::ErrorKind::StorageFull).into());
-        }
+        check_room_for_commit(config, read_index_bytes(&connection)?, COMMIT_MARGIN_BYTES)?;
         // Release 0.1.0 ignores the schema's version, so only the identity's format keeps it from a migrated index.
         directory.write_identity()
     };
-    match migrate_schema(&connection, config, records, prepare_commit) {
+    let mut result = migrate_schema(&connection, config, records, prepare_commit);
+    if may_evict
+        && result.as_ref().is_err_and(StoreError::is_storage_full)
+        && !file.has_checksums()
+        && read_index_bytes(&connection)? <= MAX_UNLOGGED_INDEX_BYTES
+    {
+        result = migrate_without_log(&connection, config, directory, records, file);
+    }
+    match result {
         Err(error) if error.is_storage_full() => {
             let cause = format!(
                 "upgrading the index needs up to {required_bytes} free bytes, and the disk has {available_bytes}; \
@@ -106,6 +115,47 @@ pub fn upgrade_index(
         }
         result => result.map(|()| has_evicted),
     }
+}
+
+/// Fails unless the disk has room for the index's file to grow to `index_bytes`, and for `margin_bytes`.
+fn check_room_for_commit(config: &StoreConfig, index_bytes: u64, margin_bytes: u64) -> Result<()> {
+    let file_bytes = config.directory.join(INDEX_FILE).metadata()?.len();
+    let growth_bytes = index_bytes.saturating_sub(file_bytes);
+    if measure_available_bytes(&config.directory) < growth_bytes + margin_bytes {
+        return Err(io::Error::from(io::ErrorKind::StorageFull).into());
+    }
+    Ok(())
+}
+
+/// Keeps the transaction in memory until its size is known, and then overwrites the index. A crash during that leaves
+/// the salvage, from which the next start rebuilds the index.
+fn migrate_without_log(
+    connection: &Connection,
+    config: &StoreConfig,
+    directory: &Directory,
+    records: &Records,
+    file: &IndexFile,
+) -> Result<()> {
+    let sql = "SELECT count(*), (SELECT ifnull(sum(length(key) + length(value)), 0) FROM entries) FROM payloads";
+    let (payload_count, entry_bytes): (u32, u32) = connection.query_row(sql, [], |row| row.try_into())?;
+    let salvage_bytes = u64::from(payload_count) * SALVAGED_PAYLOAD_BYTES + u64::from(entry_bytes);
+    let prepare_commit = || {
+        // Every release sets `auto_vacuum`, so the commit writes no free page.
+        let free_page_count: u32 = connection.pragma_query_value(None, "freelist_count", |row| row.get(0))?;
+        let index_bytes = read_index_bytes(connection)? - u64::from(free_page_count) * PAGE_BYTES as u64;
+        // The start needs a log too.
+        check_room_for_commit(config, index_bytes, salvage_bytes + NEW_TABLE_BYTES)?;
+        // The identity comes first, because release 0.1.0 would ignore a salvage, and so make it outdated.
+        directory.write_identity()?;
+        Salvage::prepare(directory, file, records, false).map(drop)
+    };
+    tracing::info!("migrating the index without a log");
+    connection.execute_batch("PRAGMA journal_mode = MEMORY; PRAGMA cache_spill = OFF")?;
+    let result = migrate_schema(connection, config, records, prepare_commit);
+    let mode_result = connection.execute_batch("PRAGMA journal_mode = WAL");
+    result?;
+    mode_result?;
+    Ok(finish_rebuild(&config.directory)?)
 }
 
 /// Frees cached records of at least `missing_bytes`, or none if there are too few. Returns whether it freed them.

@@ -59,6 +59,10 @@ impl IndexFile {
         Ok(Self { directory: directory.into(), has_checksums: !is_unsealed })
     }
 
+    pub fn has_checksums(&self) -> bool {
+        self.has_checksums
+    }
+
     fn open_connection(&self, flags: OpenFlags) -> Result<Connection> {
         let (path, flags) = (self.directory.join(INDEX_FILE), flags | OpenFlags::SQLITE_OPEN_NO_MUTEX);
         if self.has_checksums {

@@ -224,27 +224,37 @@ async fn copy_robot_with_backlog(directory: &Path, put_count: u32) -> PathBuf {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the full robot of the first release did not start")]
 async fn a_full_robot_of_the_first_release_starts_with_room_for_a_rebuild_of_its_index() {
-    const PUT_COUNT: u32 = 6000;
+    check_start_with_backlog(6000, 2_600_000).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the full robot of the first release did not start")]
+async fn a_full_robot_of_the_first_release_starts_without_room_for_a_salvage() {
+    let is_mounted = check_start_with_backlog(2000, 400_000).await;
+    assert!(is_mounted, "skipped, but with a mount the full robot of the first release did not start");
+}
+
+/// Returns false if it cannot mount a disk.
+async fn check_start_with_backlog(put_count: u32, free_bytes: u64) -> bool {
     let directory = tempfile::tempdir().unwrap();
     let script = "mv data old && mkdir data && mount -t tmpfs -o size=64M data data && cp -rT old data \
 && : > data/ballast && echo && exec cat";
-    let disk = SmallDisk::mount_with_script(copy_robot_with_backlog(directory.path(), PUT_COUNT).await, script)
-        .expect("skipped, but with a mount the full robot of the first release did not start");
+    let bundle = copy_robot_with_backlog(directory.path(), put_count).await;
+    let Some(disk) = SmallDisk::mount_with_script(bundle, script) else { return false };
     disk.fill_disk();
     let filler = File::options().write(true).open(disk.get_filler_path()).unwrap();
-    filler.set_len(filler.metadata().unwrap().len() - 2_600_000).unwrap();
-    let run_cairn = |arguments: [&str; 2]| {
-        disk.build_command().args(arguments).arg(&disk.bundle).stdin(Stdio::null()).output().unwrap()
-    };
-    let output = run_cairn(["node", "--exit-on-stdin-close"]);
+    filler.set_len(filler.metadata().unwrap().len() - free_bytes).unwrap();
+    let mut command = disk.build_command();
+    let output =
+        command.args(["node", "--exit-on-stdin-close"]).arg(&disk.bundle).stdin(Stdio::null()).output().unwrap();
     if !output.status.success() {
-        assert!(String::from_utf8_lossy(&output.stderr).contains("upgrading the index needs"), "{output:?}");
-        let repair_output = run_cairn(["repair", "--rebuild-index"]);
-        assert!(repair_output.status.success(), "{repair_output:?}");
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(message.contains("upgrading the index needs"), "{output:?}");
+        filler.set_len(0).unwrap();
     }
     let status = disk.start_node().build_client().get_status().await.unwrap();
-    assert!(status.backlog.count >= PUT_COUNT.into() && status.lost.is_empty(), "{status:?}");
+    assert!(status.backlog.count >= put_count.into() && status.lost.is_empty(), "{status:?}");
     assert!(output.status.success(), "the full robot of the first release did not start");
+    true
 }
