@@ -178,7 +178,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A node could not start on a full Btrfs, or rebuild its index on a full disk](full-disk-prevents-start.md)
 - [A robot said that it was full after its backlog was saved](full-flag-outlasts-backlog.md)
 - [A full robot could not migrate its index](full-robot-cannot-upgrade.md)
-- [A full robot of 0.1.0 does not upgrade by itself (open)](full-robot-of-first-release-cannot-upgrade.md)
+- [A full robot of 0.1.0 did not upgrade by itself](full-robot-of-first-release-cannot-upgrade.md)
 - [A full table stored headers that its next write deleted](full-table-flips-headers.md)
 - [A correction that is dated in the future hid a hazard](future-correction-hides-hazard.md)
 - [Ground without a cell centre had full recall, and its intent was never served](ground-without-cell-centre.md)
@@ -202,6 +202,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A plan of 2,400 bit/s delayed its own correction](keep-alive-outlasts-peers-timeout.md)
 - [No undo returned to the key before last](key-undo-loses-key.md)
 - [A kill on a full disk gave away the reserved space](kill-on-full-disk-loses-reserve.md)
+- [An upgrade that was killed in its first sync never started again](killed-upgrade-never-starts.md)
 - [`known` valued withdrawn scans, and missed those in a narrow polygon](known-contradicts-scans.md)
 - [A scan at the edge of an area was neither known nor fetched](summary-without-footprint.md)
 - [Large numbers in `properties` came back rounded](large-property-is-rounded.md)
@@ -375,6 +376,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [An upload delayed the first download of a slow pass](upload-buries-first-reply.md)
 - [A full station or a degraded link kept satellites from relaying](useless-link-blocks-relaying.md)
 - [A robot whose only satellite could not deliver never handed anything over](useless-satellite-prevents-handover.md)
+- [`cairn archive verify` failed after a restart, and passed damage at a station of 0.3.0](verify-fails-after-restart.md)
 - [`cairn archive verify` passed after every pack was deleted](verify-passes-after-earlier-loss.md)
 - [`cairn archive verify` called damaged packs intact](verify-passes-damage.md)
 - [A watch kept a mark that a query had lost](watch-keeps-lost-correction.md)
