@@ -9,7 +9,7 @@ Another robot filled up with captures out of contact. After those were saved, it
 although the next captures take it. Saved captures did not count, although any download may displace them. Only the names and times of intents were compared.
 
 **Fix.** The robot notes the most space that custody has needed in the last cycle, and the best score that custody has displaced. It takes the evicted payloads
-again once free space and payloads of under half that score exceed this need by an eighth of its capacity. In the last cycle before an entry the need does not count,
+again once free space and payloads of under half that score exceed this need by an eighth of its capacity. Within a cycle of an expected entry the need does not count,
 and an entry that comes that near, or a change of ground, kinds or ids, ends all refusals. It never declines a named payload that custody has displaced.
 
 **A wrong guess.** Scores of different rankings are hard to compare. The noted score therefore decays with its kind's half-life, and the approach of an entry,

@@ -108,12 +108,10 @@ impl EvictedPayloads {
         }
     }
 
-    /// Returns the space that the next cycle's captures will take again. It does not count in the last cycle before an entry.
+    /// Returns the space that the next cycle's captures will take again. It does not count within a cycle of an expected entry.
     fn estimate_capture_bytes(&self, context: &Context, inventory: &Inventory) -> u64 {
         let mut legs = self.intents.iter().flat_map(Intent::list_legs);
-        if self.displaced_score.is_none()
-            || legs.any(|leg| leg.expected_at >= context.now && context.is_within_cycles(leg.expected_at, 1))
-        {
+        if self.displaced_score.is_none() || legs.any(|leg| context.is_within_cycles(leg.expected_at, 1)) {
             return 0;
         }
         let peak = self.custody_peaks.iter().find(|(time, _)| context.is_within_cycles(*time, 1));

@@ -223,6 +223,18 @@ async fn an_intent_for_a_named_area_brings_the_wide_scans_at_its_edge() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the robot has not got the line")]
+async fn an_intent_brings_a_line_that_covers_no_cell_near_its_ground() {
+    let fleet = start_scan_fleet().await;
+    let [scout, rover] = fleet.get_nodes();
+    rover.declare_intent().await;
+    put_line_scan(scout, 16, [[-150.4, 68.095], [-150.19, 68.095]]).await;
+    fleet.wait_until_drained().await;
+    rover.wait_until_stored(&scout.put_captures(0..1).await).await;
+    assert_eq!(rover.query_ids().await.len(), 2, "the robot has not got the line");
+}
+
+#[tokio::test]
 async fn an_intent_for_a_named_area_brings_the_hazards_at_its_edge() {
     let fleet = Fleet::start(build_scenario(2, 1, 2)).await;
     let [scout, rover] = fleet.get_nodes();

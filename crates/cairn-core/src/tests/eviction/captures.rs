@@ -114,9 +114,9 @@ fn robot_downloads_again_what_a_backlog_has_evicted_once_captures_leave_the_spac
 }
 
 #[test]
-fn robot_downloads_again_what_captures_have_evicted_in_the_last_cycle_before_its_entry() {
-    // The captures precede that cycle, or lie in it.
-    for expected_at in [START + 2 * CYCLE_MS, START + CYCLE_MS * 5 / 4] {
+fn robot_downloads_again_what_captures_have_evicted_within_a_cycle_of_its_entry() {
+    // The captures precede that time or lie in it, or the robot is late.
+    for expected_at in [START + 2 * CYCLE_MS, START + CYCLE_MS * 5 / 4, START + CYCLE_MS * 3 / 4] {
         let mut robot = create_full_robot(Intent { expected_at, ..create_download_intent(0) });
         run_cycle(&mut robot, 0..20, false);
         assert_eq!(count_downloads(&mut robot), DOWNLOAD_COUNT as usize);
