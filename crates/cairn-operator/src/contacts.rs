@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use cairn_model::Timestamp;
 use cairn_model::fleet::NodeId;
 use cairn_model::plan::Contact;
@@ -18,6 +18,8 @@ pub const MAX_TIME_S: u64 = 10_000_000_000;
 pub const MAX_RATE_BPS: u64 = 10_u64.pow(15);
 pub const MAX_DELAY_S: u64 = 3600;
 const MAX_DELAY_MS: f64 = MAX_DELAY_S as f64 * 1000.0;
+/// No link opens in less. Passes of minutes are this short if their digit groups are read as decimals, or their unit is days.
+const MIN_USUAL_DURATION_S: f64 = 1.0;
 const TIME_RANGE_S: RangeInclusive<f64> = 0.0..=MAX_TIME_S as f64;
 
 const DUPLEX_MODES: [(&str, bool); 2] = [("full", false), ("half", true)];
@@ -199,10 +201,13 @@ pub(crate) fn read_rows(
     check_column_names(path, ACCEPTED_COLUMNS, &COLUMN_SYNONYMS)?;
     // Per pair of nodes, sorted by start: the start, end and line of each contact.
     let mut periods_by_pair: FxHashMap<_, Vec<(f64, f64, u64)>> = FxHashMap::default();
-    Ok(read_table(path, ACCEPTED_COLUMNS, |fields| {
+    let mut short_lines = Vec::new();
+    let rows = read_table(path, ACCEPTED_COLUMNS, |fields| {
         let [start, end, name_a, name_b, rate_ab, rate_ba, duplex, delay, loss, published] = fields;
+        [start, end, delay].into_iter().try_for_each(|field| field.check_group_mark(rate_ab))?;
         let [start_s, end_s] = parse_period(start, end)?;
         end.require(end_s > start_s, format_args!("is not after start_s {}", start.text()))?;
+        short_lines.extend((end_s - start_s < MIN_USUAL_DURATION_S).then_some(start.line()));
         let [node_a, node_b] = parse_nodes([name_a, name_b])?;
         name_b.require(node_a != node_b, "equals node_a")?;
         let periods = periods_by_pair.entry((node_a.min(node_b), node_a.max(node_b))).or_default();
@@ -223,7 +228,17 @@ pub(crate) fn read_rows(
             loss: loss.parse_or(0.0, |field| field.parse_number_in(0.0..=1.0))? as f32,
             is_published: published.parse_optional(|field| field.parse_keyword(&BOOLEANS))?.unwrap_or(true),
         })
-    })?)
+    })?;
+    ensure!(
+        2 * short_lines.len() <= rows.len(),
+        "{}, line {}: {} of {} contacts, such as this one, last under {MIN_USUAL_DURATION_S} s; write times as seconds without \
+         digit groups, or in ISO 8601",
+        path.display(),
+        short_lines[0],
+        short_lines.len(),
+        rows.len()
+    );
+    Ok(rows)
 }
 
 /// A contact may start before second 0.

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use cairn_model::fleet::{MAX_NODE_COUNT, NodeId, Role};
 use rustc_hash::FxHashMap;
 
-use crate::table::{self, Field, read_table, write_table};
+use crate::table::{self, Field, check_column_names, read_table, write_table};
 
 pub const ROLES: [(&str, Role); 3] =
     [("robot", Role::Robot), ("satellite", Role::Satellite), ("station", Role::Station)];
@@ -43,6 +43,7 @@ impl<'a> NameIndex<'a> {
 }
 
 pub fn read_nodes(path: &Path) -> Result<Vec<NodeRow>> {
+    check_column_names(path, NODE_COLUMNS, &[("download_bytes_per_day", &["download", "budget"])])?;
     let mut lines = FxHashMap::default();
     let nodes = read_table(path, NODE_COLUMNS, |[name, role, storage, download]| {
         name.require(!name.is_empty(), "is empty")?;

@@ -13,8 +13,10 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::Compression;
 use flate2::read::MultiGzDecoder;
 use flate2::write::GzEncoder;
+use heck::ToSnakeCase;
 use rayon::prelude::*;
 
+use field::parse_localized_number;
 pub use field::{Field, RowWriter};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
@@ -320,10 +322,44 @@ fn open_table<'a, const N: usize>(path: &'a Path, columns: [&'a str; N]) -> Resu
     if let Some(column) = indexes.iter().position(|index| index.is_some_and(is_repeated)) {
         return reject(format!("the header row has column {} more than once", first_names[column]));
     }
+    let percent_column =
+        (0..N).find_map(|column| Some((column, indexes[column].filter(|index| header[*index].contains(&b'%'))?)));
+    if let Some((column, index)) = percent_column {
+        let (name, expected) = (String::from_utf8_lossy(&header[index]), first_names[column]);
+        return reject(format!(
+            "column {} is {name:?}, but {expected} is not in percent; convert and rename it",
+            index + 1
+        ));
+    }
+    let required_indexes: Vec<_> =
+        (0..N).filter(|column| !columns[*column].ends_with('?')).filter_map(|column| indexes[column]).collect();
+    if let Some(data_line) = find_data_line(&head[..header_start], separator, &required_indexes) {
+        let message = format!("this data row precedes the header on line {line}; move the header above it");
+        return Err(TableError::Content { path: path.to_owned(), line: data_line, message });
+    }
     blocks.next_line = 1 + count_lines(&head[..header_end]);
     blocks.buffered = head[header_end..].to_vec();
     let header = header.iter().map(|name| String::from_utf8_lossy(name).trim().to_owned()).collect();
     Ok((Layout { path, columns: first_names, indexes, separator, header, header_line: line }, blocks))
+}
+
+/// Returns the number of the first line of `title` that fills all of `required_indexes`, and has a number in one. A table that
+/// was sorted together with its header has such lines above it.
+fn find_data_line(title: &[u8], separator: u8, required_indexes: &[usize]) -> Option<u64> {
+    let is_number = |text: &str| {
+        text.starts_with(|character: char| character.is_ascii_digit() || character == '-')
+            && (text.parse::<f64>().is_ok()
+                || [',', '.'].into_iter().any(|mark| parse_localized_number(text, mark).is_some()))
+    };
+    let (mut reader, mut record) = (create_csv_reader(title, separator), csv::ByteRecord::new());
+    while reader.read_byte_record(&mut record).unwrap_or(false) {
+        let get_text = |index: &usize| String::from_utf8_lossy(record.get(*index).unwrap_or_default().trim_ascii());
+        let mut texts = required_indexes.iter().map(get_text);
+        if texts.clone().all(|text| !text.is_empty()) && texts.any(|text| is_number(&text)) {
+            return Some(1 + count_lines(title[..reader.position().byte() as usize].trim_ascii_end()));
+        }
+    }
+    None
 }
 
 /// Fails if an optional column is absent, and the header has a column that was probably meant as it. Each entry of
@@ -334,7 +370,8 @@ pub fn check_column_names<const N: usize>(path: &Path, columns: [&str; N], synon
         layout.columns.iter().zip(layout.indexes).any(|(name, index)| *name == column && index.is_none())
     };
     for (index, name) in layout.header.iter().enumerate().filter(|(index, _)| !layout.indexes.contains(&Some(*index))) {
-        let lower_name = name.to_lowercase();
+        // The words of both `IPv4` and `packetLoss`.
+        let lower_name = format!("{} {}", name.to_lowercase(), name.to_snake_case());
         let words: Vec<_> = lower_name.split(|character: char| !character.is_alphanumeric()).collect();
         let meant =
             synonyms.iter().find(|(column, hints)| is_absent(column) && hints.iter().any(|hint| words.contains(hint)));

@@ -117,6 +117,12 @@ impl<'a> Field<'a> {
         })
     }
 
+    /// Fails if the number's only mark is the one that groups the digits of `other`, as with `604.800` beside `2.000.000`.
+    pub fn check_group_mark(self, other: Self) -> Result<()> {
+        let is_group_mark = |mark: char| self.has_ambiguous_mark(mark) && other.text.matches(mark).count() > 1;
+        if [',', '.'].into_iter().any(is_group_mark) { Err(self.reject_ambiguous()) } else { Ok(()) }
+    }
+
     /// Returns whether `mark` could be a decimal mark as well as a group separator, as in `12,500`.
     fn has_ambiguous_mark(self, mark: char) -> bool {
         self.text.trim_start_matches(['-', '+', UNICODE_MINUS]).split_once(mark).is_some_and(|(whole, fraction)| {
@@ -131,7 +137,7 @@ impl<'a> Field<'a> {
     }
 }
 
-fn parse_localized_number(text: &str, decimal_mark: char) -> Option<f64> {
+pub(super) fn parse_localized_number(text: &str, decimal_mark: char) -> Option<f64> {
     let (whole, fraction) = text.split_once(decimal_mark).unwrap_or((text, ""));
     // A number has one kind of group mark, so the point of `1 110.125` is none.
     let group_mark = whole.chars().find(|character| GROUP_MARKS.contains(character));
@@ -150,7 +156,7 @@ impl RowWriter {
     /// Adds text, quoted where necessary and escaped so that a spreadsheet does not evaluate it.
     pub fn add_text(&mut self, text: &str) -> &mut Self {
         let prefix = if text.starts_with(FORMULA_PREFIXES) { "'" } else { "" };
-        if text.contains([',', '"', '\n', '\r']) {
+        if text.contains([',', ';', '\t', '"', '\n', '\r']) {
             self.add_number(format_args!("\"{prefix}{}\"", text.replace('"', "\"\"")))
         } else {
             self.add_number(format_args!("{prefix}{text}"))

@@ -1,5 +1,7 @@
 //! The CSV reader on files as people save them.
 
+use cairn_operator::contacts::{ContactRow, read_contacts};
+use cairn_operator::nodes::{NameIndex, read_nodes};
 use cairn_operator::table::{self, read_large_table, read_table, write_table};
 
 use crate::assert_error;
@@ -10,6 +12,12 @@ fn parse_table(bytes: impl AsRef<[u8]>) -> table::Result<Vec<(String, f64, u64)>
     read_table(file.path(), ["name", "time_s", "size_bytes", "comment?"], |[name, time, size, _]| {
         Ok((name.text().to_owned(), time.parse_number()?, size.parse_integer()?))
     })
+}
+
+fn parse_contacts(text: &str) -> anyhow::Result<Vec<ContactRow>> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, text).unwrap();
+    read_contacts(file.path(), &NameIndex::new("the test", ["a", "b"]))
 }
 
 #[test]
@@ -100,4 +108,53 @@ fn large_tables_keep_their_order_and_line_numbers_across_blocks() {
         let parsed = read_large_table(&path, ["index"], |[index]| Ok((index.parse_integer()?, index.line()))).unwrap();
         assert!(parsed.into_iter().eq(rows.iter().map(|index| (*index, 2 * index + 3))));
     }
+}
+
+#[test]
+fn data_rows_above_the_header_are_rejected_and_titles_are_not() {
+    let table = "name,time_s,size_bytes\nz,1,2\n";
+    assert_error(parse_table(format!("Title\n\na,-1.5,2E+06\n{table}")), "line 3: this data row precedes the header");
+    assert_error(parse_table("a;1;2\r\ntime_s;name;size_bytes\r\n"), "line 1: this data row precedes the header");
+    for title in ["Survey,2027,", "Exported,2027-07-01", "Robot,Time (s),Size", "Plan,week 7,2nd draft", "-,-,-"] {
+        assert_eq!(parse_table(format!("{title}\n{table}")).unwrap().len(), 1, "{title}");
+    }
+}
+
+#[test]
+fn times_with_digit_groups_are_not_read_as_decimals() {
+    let parse_rows = |separator: &str, rows: &str| {
+        parse_contacts(&format!("start_s end_s node_a node_b rate_ab_bps rate_ba_bps\n{rows}").replace(' ', separator))
+    };
+    for (separator, mark) in [(";", ","), ("\t", "."), (",", ".")] {
+        let passes = "1_200 1_590 a b 9000 9000\n2_700 3_090 a b 9000 9000\n".replace('_', mark);
+        assert_error(parse_rows(separator, &passes), "line 2: 2 of 2 contacts, such as this one, last under 1 s");
+        let link = "0 604_800 a b 2_000_000 2_000_000\n".replace('_', mark);
+        assert_error(parse_rows(separator, &link), "write 604.8000 or 604800");
+        let decimals = "1_200 1_590 a b 9000 9000\n2_700 393_090 a b 9000 9000\n400 790 a b 9000 9000\n";
+        assert_eq!(parse_rows(separator, &decimals.replace('_', mark)).unwrap()[1].end_s, 393.09);
+    }
+    assert_error(parse_rows(",", "46450.0139 46450.0184 a b 9000 9000\n"), "last under 1 s");
+}
+
+#[test]
+fn a_column_in_percent_or_under_a_similar_name_is_rejected() {
+    let parse_column = |name: &str| {
+        parse_contacts(&format!("start_s,end_s,node_a,node_b,rate_ab_bps,rate_ba_bps,{name}\n0,9,a,b,9000,9000,0.3"))
+    };
+    assert_error(parse_column("Loss (%)"), "column 7 is \"Loss (%)\", but loss is not in percent");
+    for (name, expected) in [("halfDuplex", "duplex"), ("latencyMs", "delay_ms"), ("PacketLoss", "loss")] {
+        assert_error(parse_column(name), &format!("would be ignored; name it {expected}"));
+    }
+    assert_eq!(parse_column("Cloud (%)").unwrap()[0].loss, 0.0);
+
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "node,role,storage_bytes,download_mb_per_day\na,robot,9000000,250\n").unwrap();
+    assert_error(read_nodes(file.path()), "name it download_bytes_per_day");
+}
+
+#[test]
+fn text_with_any_separator_is_written_in_quotes() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    write_table(file.path(), &["name"], &["a;=b", "a\tb"], |row, _, text| _ = row.add_text(text)).unwrap();
+    assert_eq!(std::fs::read_to_string(file.path()).unwrap(), "name\n\"a;=b\"\n\"a\tb\"\n");
 }
