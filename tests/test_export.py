@@ -40,6 +40,14 @@ def test_formulas_stay_text_in_csv(station: Endpoint, captures: list[Capture]) -
     assert (row["source"], row["kind"], row["lon"]) == (f"'{FORMULA_ROBOT}", f"'{FORMULA_KIND}", "-149.98")
 
 
+def test_text_with_a_semicolon_is_quoted_in_csv(endpoints: dict[str, Endpoint]) -> None:
+    robot, media_type = endpoints["offline"], "image/tiff; application=geotiff"
+    robot.create_client().put_observation(
+        b"map", kind="thaw_hole", lat=0, lon=0, captured_at=START, media_type=media_type
+    )
+    assert f',"{media_type}",' in robot.run_command(CAIRN, "export").stdout
+
+
 def test_geojsonseq_keeps_names_and_opens_in_gdal(station: Endpoint, captures: list[Capture], tmp_path: Path) -> None:
     path = tmp_path / "robot.geojsonl"
     station.run_command(CAIRN, "export", "--output", path, "--source", FORMULA_ROBOT)

@@ -323,7 +323,8 @@ fn encode_features(rows: &[Feature<Row>], line_prefix: &[u8], buffer: &mut Vec<u
 }
 
 fn encode_csv(rows: &[Feature<Row>], buffer: &mut Vec<u8>) -> Result<()> {
-    let mut writer = csv::Writer::from_writer(buffer);
+    // A spreadsheet may also split at semicolons, which media types have. The writer quotes any field with this byte.
+    let mut writer = csv::WriterBuilder::new().comment(Some(b';')).from_writer(buffer);
     for Feature { properties: Row { header, retracted, superseded_by, payload_path }, .. } in rows {
         writer.serialize((
             (&header.id, escape_formula(&header.source), header.captured_at, escape_formula(&header.kind)),
