@@ -166,7 +166,7 @@ def test_small_hazards_stand_out_and_a_correction_links_to_its_original(
     hole = page.locator("#map-observations circle.hazard:not(.marker)")
     assert hole.evaluate("hole => hole.getBoundingClientRect().width") >= 9
     expect(page.locator("#map-observations > :last-child")).to_have_class("hazard")
-    expect(page.locator("#map-observations path.pending")).to_have_css("fill", "none")
+    expect(page.locator("#map-observations path.pending")).to_have_css("fill-opacity", "0.2")
     page.locator("#on-board .correction").get_by_role("button", name=original_id[:12]).click()
     expect(page.locator("#linked")).to_contain_text("Superseded by")
     expect(page.locator("#map-observations .superseded")).to_have_css("stroke-dasharray", "2px, 4px")

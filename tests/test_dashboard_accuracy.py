@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from playwright.sync_api import Locator, Page, Route, expect
+from playwright.sync_api import FloatRect, Locator, Page, Route, expect
 
 from dashboard_support import browser as browser
 from dashboard_support import edit_responses, open_dashboard, submit_search, wait_for_refreshes
@@ -164,7 +164,9 @@ def test_robots_names_and_the_legend_never_cover_a_hazard(page: Page, survey: Su
     expect(page.locator("#map-robots path")).to_have_count(1)
     # SVG paints in the order of the document.
     expect(page.locator("#map-robots path, #map-labels text, #map .hazard").last).to_have_class("hazard")
-    assert measure_box(page.locator("#map"))["bottom"] <= measure_box(page.locator("#map-legend"))["top"]
+    view = measure_box(page.locator("#map"))
+    assert view["bottom"] <= measure_box(page.locator("#map-legend"))["top"]
+    assert all(measure_box(page.locator(part))["bottom"] <= view["top"] for part in ["#map-controls", "#map-scale"])
 
 
 def test_a_small_polygon_far_from_its_position_has_a_marker(page: Page, survey: Survey) -> None:
@@ -320,3 +322,44 @@ def test_a_disk_that_other_files_fill_is_flagged(page: Page, survey: Survey) -> 
     edit_responses(page, "fleet", shrink_capacity)
     open_dashboard(page, survey.nodes["north"])
     expect(page.locator("#warnings")).to_contain_text("storage is full or nearly full on: north")
+
+
+def test_a_pending_hazard_that_encloses_the_view_colours_it(page: Page, survey: Survey) -> None:
+    survey.put_hole("rover", bytes(20_000_000), radius_m=9000)
+    open_area(page, survey.nodes["north"])
+    expect(page.locator("#map-observations .hazard.pending")).to_have_count(1)
+    view = measure_box(page.locator("#map"))
+    corner = FloatRect(x=view["left"] + 20, y=view["bottom"] - 24, width=4, height=4)
+    shown = page.screenshot(clip=corner)
+    page.locator("#map-observations").evaluate("layer => (layer.style.visibility = 'hidden')")
+    assert page.screenshot(clip=corner) != shown
+
+
+def test_areas_that_arrive_after_the_manifest_number_are_drawn(page: Page, survey: Survey) -> None:
+    edit_responses(page, "status", lambda status: status.update(manifest_number=1))
+    open_area(page, survey.nodes["rover"])
+    write_areas(survey.directory / "more.geojson", {**AREAS, "cedar": (-150.0, 72.0, -149.96, 72.02)})
+    survey.change_manifest("update", "--areas", survey.directory / "more.geojson")
+    expect(page.locator("#map-areas path")).to_have_count(3)
+
+
+def test_a_claim_in_the_future_is_not_shown_as_fresh(page: Page, survey: Survey) -> None:
+    edit_responses(page, "query", lambda answer: answer.update(answered_at="1970-01-02T00:00:00Z"))
+    open_area(page, survey.nodes["north"])
+    expect(page.locator("#coverage td[data-label='Known as of']")).to_have_text("in the future")
+
+
+def test_a_property_does_not_reverse_the_next(page: Page, survey: Survey) -> None:
+    survey.put_hole(properties={"a_note": "soft\u202e", "depth_m": 12})
+    open_area(page, survey.nodes["late"])
+    lefts = page.locator("#on-board .notes").evaluate("""row => {
+        const texts = document.createTreeWalker(row, NodeFilter.SHOW_TEXT);
+        while (!texts.nextNode().data.includes("12"));
+        return [..."12"].map((digit) => {
+            const [range, index] = [new Range(), texts.currentNode.data.indexOf(digit)];
+            range.setStart(texts.currentNode, index);
+            range.setEnd(texts.currentNode, index + 1);
+            return range.getBoundingClientRect().left;
+        });
+    }""")
+    assert lefts[0] < lefts[1]

@@ -206,7 +206,7 @@ export class AnswerPanel {
       ...(observation.captured_in_future ? [createWarning("Dated in the future, so it replaces nothing yet")] : []),
       ...this.#createLinks("Superseded by", "warning", observation.superseded_by),
       ...this.#createLinks("Corrects", "correction", observation.supersedes),
-      ...(Object.keys(properties).length > 0 ? [createElement("p", {}, formatProperties(properties))] : []),
+      ...(Object.keys(properties).length > 0 ? [createElement("p", {}, ...formatProperties(properties))] : []),
       ...(isSelected
         ? [createElement("p", {}, describeFootprint(observation)), createElement("p", {}, `Id ${id}`)]
         : []),

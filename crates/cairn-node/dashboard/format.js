@@ -1,5 +1,8 @@
 // Numbers and times as text. Times are UTC, as in plans and logs.
 
+/** Clocks that differ by less count as equal, as on the nodes. */
+const CLOCK_TOLERANCE_S = 120;
+
 /** @param {number} count */
 export function formatCount(count) {
   return count.toLocaleString("en-US");
@@ -52,5 +55,6 @@ export function computeAgeS(time, now) {
  * @param {string} now
  */
 export function formatAge(time, now) {
-  return `${formatDuration(computeAgeS(time, now))} ago`;
+  const ageS = computeAgeS(time, now);
+  return ageS < -CLOCK_TOLERANCE_S ? "in the future" : `${formatDuration(ageS)} ago`;
 }

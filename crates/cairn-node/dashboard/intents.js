@@ -28,7 +28,7 @@ async function createIntentItem({ name }) {
   const text = await sendRequest(`intents/${encodeURIComponent(name)}/progress`)
     .then((response) => response.json())
     .then(describeProgress, formatError);
-  return createElement("li", {}, createElement("strong", {}, `Intent ${name}`), `: ${text}`);
+  return createElement("li", {}, createElement("strong", {}, "Intent ", createElement("bdi", {}, name)), `: ${text}`);
 }
 
 export async function refreshIntents() {

@@ -27,6 +27,7 @@ let fleetNodes;
 let areaNames = [];
 /** @type {number | undefined} */
 let drawnManifestNumber;
+let drawnAreaDigest = "";
 
 /**
  * @param {string} title
@@ -70,6 +71,17 @@ async function refreshStatus() {
   if (fleetNodes) drawSummary(status, fleetNodes);
 }
 
+/**
+ * @param {FleetNode[]} nodes
+ * @returns {Promise<boolean>} False if no position is known to centre the map on.
+ */
+async function refreshAreas(nodes) {
+  const { features } = await fetchJson("areas");
+  areaNames = features.map((area) => area.properties.name);
+  findElement("#area-names").replaceChildren(...areaNames.map((value) => createElement("option", { value })));
+  return map.drawAreas(features, nodes);
+}
+
 async function refreshFleet() {
   const requestedAtMs = Date.now();
   const [status, { nodes }, schedule] = await Promise.all([
@@ -82,15 +94,19 @@ async function refreshFleet() {
   drawSummary(status, nodes);
   table.drawNodes(nodes, schedule, status);
   fleetAge.setRequestTime(requestedAtMs);
-  if (status.manifest_number !== drawnManifestNumber) {
-    const { features } = await fetchJson("areas");
-    areaNames = features.map((area) => area.properties.name);
-    findElement("#area-names").replaceChildren(...areaNames.map((value) => createElement("option", { value })));
-    if (map.drawAreas(features, nodes)) drawnManifestNumber = status.manifest_number;
+  if (status.manifest_number !== drawnManifestNumber && (await refreshAreas(nodes))) {
+    drawnManifestNumber = status.manifest_number;
   }
   map.drawRobots(nodes, status.time);
   if (status.role === "robot") await refreshIntents();
-  map.drawCoverage(await fetchJson("coverage"), status.time);
+  const coverage = await fetchJson("coverage");
+  // The number of a manifest changes with its first page, and its areas may arrive later.
+  if (coverage.area_digest !== drawnAreaDigest) {
+    await refreshAreas(nodes);
+    map.drawRobots(nodes, status.time);
+    drawnAreaDigest = coverage.area_digest;
+  }
+  map.drawCoverage(coverage, status.time);
 }
 
 findElement("#area-form").onsubmit = (event) => {

@@ -1,5 +1,7 @@
 // The properties of an observation as text. Numbers keep their digits, which a double may not hold.
 
+import { createElement } from "./dom.js";
+
 /** @type {WeakMap<object, Map<string, string>>} The text of numbers, by their parent and key. */
 const numberTexts = new WeakMap();
 
@@ -39,9 +41,15 @@ function formatMember(parent, key, value) {
   return isArray ? `[${members}]` : `{${members}}`;
 }
 
-/** @param {object} properties */
+/**
+ * Each name and value is isolated, so that its writing direction cannot reorder the others.
+ * @param {object} properties
+ */
 export function formatProperties(properties) {
-  return Object.entries(properties)
-    .map(([name, value]) => `${name}: ${typeof value === "string" ? value : formatMember(properties, name, value)}`)
-    .join("; ");
+  return Object.entries(properties).flatMap(([name, value], index) => [
+    index > 0 ? "; " : "",
+    createElement("bdi", {}, name),
+    ": ",
+    createElement("bdi", {}, typeof value === "string" ? value : formatMember(properties, name, value)),
+  ]);
 }

@@ -110,6 +110,7 @@ export interface Answer {
 export interface Coverage {
   newest_captured_at: Record<string, string>;
   only_future_captures: string[];
+  area_digest: string;
 }
 
 export interface IntentProgress {

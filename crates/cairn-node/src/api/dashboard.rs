@@ -1,13 +1,16 @@
 //! The embedded dashboard, and the summaries that it draws.
 
 use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
 
 use axum::http::header;
 use axum::routing::get;
 use axum::{Json, Router};
 use cairn_model::clock::CLOCK_TOLERANCE_MS;
+use cairn_model::fleet::Area;
 use cairn_model::query_area::QueryArea;
 use cairn_store::Store;
+use geo::CoordsIter;
 use jiff::Timestamp;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -104,6 +107,8 @@ pub struct Coverage {
     newest_captured_at: BTreeMap<String, Timestamp>,
     /// The areas whose observations are all dated in the future.
     only_future_captures: Vec<String>,
+    /// Changes when `/v1/areas` does, which can be later than the status's `manifest_number`.
+    area_digest: String,
 }
 
 /// Get the time of the newest observation of each area
@@ -114,7 +119,11 @@ pub async fn get_coverage(api: Api) -> ApiResult<Json<Coverage>> {
     let fleet = api.node.get_snapshot().fleet.clone();
     let latest_at = api.node.now() + CLOCK_TOLERANCE_MS;
     let compute_coverage = move |store: &Store| {
-        let mut coverage = Coverage { newest_captured_at: BTreeMap::new(), only_future_captures: Vec::new() };
+        let mut coverage = Coverage {
+            newest_captured_at: BTreeMap::new(),
+            only_future_captures: Vec::new(),
+            area_digest: compute_area_digest(&fleet.areas),
+        };
         for area in fleet.areas.iter() {
             let ground = QueryArea::from_area(area, fleet.model.resolution);
             if let Some(time) = store.find_newest_capture(&ground, &fleet, i64::MIN..=latest_at)? {
@@ -127,4 +136,13 @@ pub async fn get_coverage(api: Api) -> ApiResult<Json<Coverage>> {
     };
     let _permits = api.limits.scans.admit_request().await?;
     api.node.run_on_store(compute_coverage).await?
+}
+
+fn compute_area_digest(areas: &[Area]) -> String {
+    let mut hasher = DefaultHasher::new();
+    for area in areas {
+        area.name.hash(&mut hasher);
+        area.geometry.coords_iter().for_each(|vertex| [vertex.x, vertex.y].map(f64::to_bits).hash(&mut hasher));
+    }
+    format!("{:016x}", hasher.finish())
 }
