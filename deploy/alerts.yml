@@ -2,6 +2,7 @@
 #
 # Each station reports on the whole fleet, so the rules take each node's newest report: a cut-off station neither
 # makes 400 robots look silent, nor hides one that has filled since.
+# `last_over_time` keeps a failed scrape from restarting an alert's waiting time.
 
 groups:
   - name: cairn
@@ -18,10 +19,12 @@ groups:
         annotations:
           summary: "No station has a report of {{ $labels.node }} from the last 3 hours."
 
+      # Only the highest count is progress: that of a station which refills its disk also rises.
       - alert: CairnNothingSaved
         expr: >
-          max(delta(cairn_saved_observations[2h]) and cairn_saved_observations offset 2h) <= 0
-          and sum(cairn_unsaved_observations or cairn_fleet_backlog_observations{role="robot"}) > 0
+          max(cairn_saved_observations) <= max(cairn_saved_observations offset 2h and cairn_saved_observations)
+          and sum(cairn_unsaved_observations
+          or cairn_fleet_backlog_observations{role="robot"} unless on (instance, node) cairn:outdated_report) > 0
         for: 5m
         labels: { severity: critical }
         annotations:
@@ -38,7 +41,7 @@ groups:
           summary: "Data that {{ $labels.node }} cannot evict, or other files, fill over 80% of its storage. A full robot refuses captures."
 
       - alert: CairnCatchUpStuck
-        expr: cairn_catching_up == 1
+        expr: last_over_time(cairn_catching_up[10m]) == 1
         for: 3h
         labels: { severity: critical }
         annotations:
@@ -86,24 +89,27 @@ groups:
           summary: "The clock of {{ $labels.node }} differs from its peers' by over 2 minutes."
 
       - alert: CairnArchiveFailing
-        expr: cairn_archive_failing == 1
+        expr: last_over_time(cairn_archive_failing[10m]) == 1
         for: 15m
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} cannot use all of its object store. Its receipts count until you declare a loss."
 
       - alert: CairnArchiveUnverified
-        expr: cairn_archive_check_age_seconds > cairn_archive_scrub_period_seconds
+        expr: last_over_time(cairn_archive_check_age_seconds[10m]) > last_over_time(cairn_archive_scrub_period_seconds[10m])
         for: 1h
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has not verified every pack within its scrub period."
 
       - alert: CairnPayloadsDamaged
-        expr: increase(cairn_quarantined_total[1d]) > 0 or cairn_quarantined_total > 0 unless cairn_quarantined_total offset 1d
+        expr: >
+          increase(cairn_quarantined_total[1d]) > 0 or cairn_quarantined_total > 0 unless cairn_quarantined_total offset 1d
+          or increase(cairn_archive_damaged_objects_total[1d]) > 0
+          or cairn_quarantine_files > min_over_time(cairn_quarantine_files[1d])
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} has found damaged or missing payloads. Check its disk and its bucket's lifecycle rules."
+          summary: "{{ $labels.instance }} has found damaged or missing payloads or packs. Check its disk and its bucket's lifecycle rules."
 
       - alert: CairnCertificateExpiring
         expr: cairn_certificate_remaining_seconds < 21 * 86400

@@ -114,3 +114,65 @@ tests:
         exp_samples:
           - { labels: '{alertname="CairnDiskFilling",node="filled"}', value: 1 }
           - { labels: '{alertname="CairnDiskFilling",node="earlier-release"}', value: 1 }
+
+  - name: a station that refills its disk saves nothing new
+    interval: 5m
+    input_series:
+      - { series: 'cairn_saved_observations{instance="north"}', values: 1000x48 }
+      - { series: 'cairn_saved_observations{instance="south"}', values: 0+10x48 }
+      - { series: 'cairn_fleet_backlog_observations{instance="north",node="rover",role="robot"}', values: 5x48 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3h
+        exp_samples: [{ labels: '{alertname="CairnNothingSaved"}', value: 1 }]
+
+  - name: a station that lags goes on saving after the one with the most has stopped
+    interval: 5m
+    input_series:
+      - { series: 'cairn_saved_observations{instance="north"}', values: 1000+10x30 stale }
+      - { series: 'cairn_saved_observations{instance="south"}', values: 0+10x72 }
+      - { series: 'cairn_fleet_backlog_observations{instance="south",node="rover",role="robot"}', values: 5x72 }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS[6h])', eval_time: 6h, exp_samples: [] }
+
+  - name: a backlog that only a cut-off station's old report has is not waiting
+    interval: 5m
+    input_series:
+      - { series: 'cairn_saved_observations{instance="north"}', values: 5x48 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="north",node="rover",role="robot"}', values: 600x48 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="south",node="rover",role="robot"}', values: 900+300x48 }
+      - { series: 'cairn_fleet_capacity_bytes{instance="north",node="rover",role="robot"}', values: 100x48 }
+      - { series: 'cairn_fleet_capacity_bytes{instance="south",node="rover",role="robot"}', values: 100x48 }
+      - { series: 'cairn_fleet_backlog_observations{instance="north",node="rover",role="robot"}', values: 0x48 }
+      - { series: 'cairn_fleet_backlog_observations{instance="south",node="rover",role="robot"}', values: 5x48 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 4h, exp_samples: [] }
+
+  - name: a failed scrape restarts no waiting time
+    interval: 5m
+    input_series:
+      - { series: 'cairn_catching_up{instance="north"}', values: 1x45 stale 1x1 }
+      - { series: 'cairn_archive_failing{instance="north"}', values: 1x45 stale 1x1 }
+      - { series: 'cairn_archive_check_age_seconds{instance="north"}', values: 9000x45 stale 9000x1 }
+      - { series: 'cairn_archive_scrub_period_seconds{instance="north"}', values: 8000x45 stale 8000x1 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4h
+        exp_samples:
+          - { labels: '{alertname="CairnArchiveFailing"}', value: 1 }
+          - { labels: '{alertname="CairnArchiveUnverified"}', value: 1 }
+          - { labels: '{alertname="CairnCatchUpStuck"}', value: 1 }
+
+  - name: damage raises an alert for a day also if it removes no payload, or a restart follows it
+    interval: 5m
+    input_series:
+      - { series: 'cairn_archive_damaged_objects_total{instance="packs"}', values: 0x24 1x360 }
+      - { series: 'cairn_quarantine_files{instance="restarted"}', values: 3x24 4x360 }
+      - { series: 'cairn_quarantine_files{instance="emptied"}', values: 3x24 0x360 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 4h
+        exp_samples:
+          - { labels: '{alertname="CairnPayloadsDamaged",instance="packs"}', value: 1 }
+          - { labels: '{alertname="CairnPayloadsDamaged",instance="restarted"}', value: 1 }
+      - { expr: ALERTS, eval_time: 27h, exp_samples: [] }

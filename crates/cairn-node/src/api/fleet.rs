@@ -23,7 +23,7 @@ type RecordsBody = JsonBody<OperatorRecords, { 20 << 20 }>;
 /// The answering node's own entry is current.
 #[utoipa::path(get, path = "/v1/fleet", responses((status = 200, description = "As heard here", body = Fleet)))]
 pub async fn get_fleet(api: Api) -> ApiResult<Json<Fleet>> {
-    let nodes = list_fleet_nodes(&api.node).await?;
+    let nodes = list_fleet_nodes(&api).await?;
     let fleet = &api.node.get_snapshot().fleet;
     let kinds = (fleet.model.kinds.iter()).map(|kind| Kind {
         name: kind.name.clone(),

@@ -119,7 +119,7 @@ pub fn register_fleet(
         "Age of the node's last report or, without one, of its first planned contact",
         &|id, health| {
             let heard_at = health.map(|health| health.reported_at.as_millisecond());
-            let heard_at = heard_at.or_else(|| find_first_contact(id))?;
+            let heard_at = heard_at.or_else(|| find_first_contact(id).filter(|start_at| *start_at <= now))?;
             Some((now - heard_at).max(0) as f64 / 1000.0)
         },
     );

@@ -8,6 +8,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use cairn_client::{Role, Status};
 use cairn_core::Node;
+use cairn_store::Store;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -49,6 +50,9 @@ pub async fn get_metrics(api: Api) -> ApiResult<impl IntoResponse> {
     let status = get_status(api.clone()).await?;
     let mut registry = Registry::with_prefix("cairn");
     register_status(&mut registry, &status);
+    let quarantine = api.node.run_on_store(Store::read_damage_report).await??.quarantine;
+    let file_count = quarantine.record_count + quarantine.unidentified_files.len() as u64;
+    registry.register("quarantine_files", "Damaged records in quarantine/", ConstGauge::new(file_count as f64));
     let snapshot = api.node.get_snapshot();
     let cycle_s = snapshot.fleet.cycle_ms as f64 / 1000.0;
     registry.register("cycle_seconds", "One contact cycle", ConstGauge::new(cycle_s));
@@ -63,7 +67,7 @@ pub async fn get_metrics(api: Api) -> ApiResult<impl IntoResponse> {
         let update_lag =
             move |_: &_| context.replication_lag.lock().update_lag_ms(context.node.now(), unreplicated, unsaved_count);
         register_archive(&mut registry, progress, api.node.run_on_store(update_lag).await?);
-        let nodes = list_fleet_nodes(&api.node).await?;
+        let nodes = list_fleet_nodes(&api).await?;
         let first_contacts = api.node.reporter.call_driver(Driver::update_first_contacts).await?;
         register_fleet(&mut registry, &nodes, &first_contacts, &snapshot, api.node.now());
     }
@@ -140,7 +144,10 @@ fn register_status(registry: &mut Registry, status: &Status) {
     for (name, help, value) in gauges.into_iter().chain(archive_gauges) {
         registry.register(name, help, ConstGauge::new(value as f64));
     }
-    for (name, help, value) in totals {
+    let archive_totals = status.archive.iter().map(|archive| {
+        ("archive_damaged_objects", "Packs and indexes that were missing or damaged", archive.damaged_object_count)
+    });
+    for (name, help, value) in totals.into_iter().chain(archive_totals) {
         registry.register(name, help, ConstCounter::new(value));
     }
 }

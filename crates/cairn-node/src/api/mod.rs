@@ -76,6 +76,7 @@ struct Context {
     download_buffers: download::DownloadBuffers,
     request_durations: metrics::RequestDurations,
     replication_lag: parking_lot::Mutex<fleet_metrics::ReplicationLag>,
+    report_ages: parking_lot::Mutex<reports::ReportAges>,
 }
 
 type Api = axum::extract::State<Arc<Context>>;
@@ -130,6 +131,7 @@ fn build_router(node: NodeHandle, config: &Config, certificate_expires_at: Optio
         download_buffers: download::DownloadBuffers::default(),
         request_durations: metrics::create_request_durations(),
         replication_lag: fleet_metrics::ReplicationLag::load(&config.data_directory).into(),
+        report_ages: Default::default(),
     });
     Router::from(collect_routes())
         .fallback(async |uri: Uri| {

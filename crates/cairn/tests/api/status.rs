@@ -22,6 +22,7 @@ async fn status_and_metrics_report_the_backlog() {
     for expected in [
         "\ncairn_backlog_bytes 5",
         "\ncairn_refused_puts_total 0",
+        "\ncairn_quarantine_files 0",
         "\ncairn_http_request_duration_seconds_count{method=\"POST\",route=\"/v1/observations\",status=\"201\"} 1",
     ] {
         assert!(metrics.contains(expected), "{metrics}");
