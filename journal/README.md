@@ -107,6 +107,18 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 
 Each says who found it, how it showed, its cause, its fix and its test.
 
+- [Losses in percent were read as shares, and similar columns were ignored](column-name-is-misread.md)
+- [A deleted pack, or damage before a restart, raised no alert](damage-raises-no-alert.md)
+- [The map's buttons covered hazards](dashboard-buttons-cover-hazards.md)
+- [After a reset of the clock, the dashboard showed an old claim as new](dashboard-future-claim-looks-fresh.md)
+- [A pending hazard around the whole view left the map clear](dashboard-hides-enclosing-hazard.md)
+- [An open dashboard kept a part of the new areas for good](dashboard-keeps-old-areas.md)
+- [One property reversed the digits of the next](dashboard-reverses-properties.md)
+- [A media type moved an export's columns in a spreadsheet](export-splits-at-semicolon.md)
+- [One failed scrape restarted an alert's three hours](failed-scrape-restarts-alert.md)
+- [Digit groups in times made a plan of passes under a second](grouped-times-shrink-plan.md)
+- [A cut-off station's old report raised a critical alert](old-report-raises-nothing-saved.md)
+- [A station that refilled its disk hid that nothing was saved](refill-hides-nothing-saved.md)
 - [A robot's pass carried copies that every station had](robot-passes-carry-replicated-copies.md)
 - [A robot relayed its oldest copies last](robot-relays-old-copies-last.md)
 - [A watchdog that waits for a subscriber misses the next kill](ros-busy-watchdog-misses-kill.md)
@@ -204,6 +216,8 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A kill on a full disk gave away the reserved space](kill-on-full-disk-loses-reserve.md)
 - [An upgrade that was killed in its first sync never started again](killed-upgrade-never-starts.md)
 - [`known` valued withdrawn scans, and missed those in a narrow polygon](known-contradicts-scans.md)
+- [Rows above a sorted header vanished](rows-above-header-are-dropped.md)
+- [A cut-off station with a slow clock hid a dead robot](slow-station-hides-silent-node.md)
 - [A scan at the edge of an area was neither known nor fetched](summary-without-footprint.md)
 - [Large numbers in `properties` came back rounded](large-property-is-rounded.md)
 - [The last copy was evicted or not sent](last-copies.md)
