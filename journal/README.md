@@ -107,40 +107,25 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 
 Each says who found it, how it showed, its cause, its fix and its test.
 
-- [Losses in percent were read as shares, and similar columns were ignored](column-name-is-misread.md)
-- [A deleted pack, or damage before a restart, raised no alert](damage-raises-no-alert.md)
-- [The map's buttons covered hazards](dashboard-buttons-cover-hazards.md)
-- [After a reset of the clock, the dashboard showed an old claim as new](dashboard-future-claim-looks-fresh.md)
-- [A pending hazard around the whole view left the map clear](dashboard-hides-enclosing-hazard.md)
-- [An open dashboard kept a part of the new areas for good](dashboard-keeps-old-areas.md)
-- [One property reversed the digits of the next](dashboard-reverses-properties.md)
-- [A media type moved an export's columns in a spreadsheet](export-splits-at-semicolon.md)
-- [One failed scrape restarted an alert's three hours](failed-scrape-restarts-alert.md)
-- [Digit groups in times made a plan of passes under a second](grouped-times-shrink-plan.md)
-- [A cut-off station's old report raised a critical alert](old-report-raises-nothing-saved.md)
-- [A station that refilled its disk hid that nothing was saved](refill-hides-nothing-saved.md)
-- [A robot's pass carried copies that every station had](robot-passes-carry-replicated-copies.md)
-- [A robot relayed its oldest copies last](robot-relays-old-copies-last.md)
-- [A watchdog that waits for a subscriber misses the next kill](ros-busy-watchdog-misses-kill.md)
-- [A bridge whose main thread hangs replaces the watchdog's mask](ros-hung-bridge-replaces-closed-mask.md)
-- [A restart or one error ended the wait for newer packs](restart-skips-unchecked-packs.md)
-- [An import trusted an outdated index over zeroed segments](import-trusts-outdated-index.md)
-- [Longer dials delay a fast link with a high loss (open)](long-dials-delay-lossy-pass.md)
 - [Abandoned dials jammed a slow link for good](abandoned-dials-jam-slow-link.md)
 - [An accelerated cluster of 100 robots missed the 20 s](accelerated-cluster-misses-first-payloads.md)
 - [An old backup hid the number of a readmission](backup-hides-readmission.md)
 - [A revocation from a backup reverted the areas](backup-reverts-areas.md)
 - [A download budget held back a payload that an intent named](budget-blocks-named-payload.md)
 - [A download that a put had cancelled never returned on that link](cancelled-download-never-repeats.md)
+- [A capture or an upload evicted a possible last copy](capture-evicts-last-copy.md)
+- [What captures had evicted was downloaded in every cycle, or never again](captures-evict-intents-payloads.md)
 - [A carrier did not upload a handover on a link that was already open](carrier-leaves-open-uplink-idle.md)
 - [A restarted station never compared through robots or a restarting satellite](carriers-drop-summaries.md)
 - [A station stayed `catching_up`, and named nobody](catching-up-names-nobody.md)
+- [The checker demanded what no node could have done](checker-judges-in-hindsight.md)
 - [One condition for a claim of completeness](claim-condition.md)
 - [Claims that travelled ahead of their manifest](claims-ahead-of-manifest.md)
 - [A clash of enrolments withheld an unrelated retraction](clash-withholds-retraction.md)
 - [A corrected clock confirmed an intent that no station had heard of](clock-correction-confirms-intent.md)
 - [A step back of the clock extended a dead satellite's lease](clock-step-extends-renewed-lease.md)
 - [The correction of a clock renewed the download budget](clock-step-renews-budget.md)
+- [Losses in percent were read as shares, and similar columns were ignored](column-name-is-misread.md)
 - [A carrier that could not deliver kept an upload for ever](confirmation-is-not-progress.md)
 - [A corrected clock made a linked node look silent](corrected-clock-makes-node-look-silent.md)
 - [After a step back of its clock, a sender resent nothing on a lasting link](corrected-clock-stops-resends.md)
@@ -149,17 +134,23 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Coverage counted no hazard while the answer listed one](coverage-omits-listed-hazard.md)
 - [An area with hazards was grey, as if never observed](coverage-omits-pending-hazards.md)
 - [A stray quote or a digit group changed a plan without a word](csv-misread-silently.md)
+- [A deleted pack, or damage before a restart, raised no alert](damage-raises-no-alert.md)
 - [Two damaged packs restarted a station for ever](damaged-packs-restart-station.md)
+- [The map's buttons covered hazards](dashboard-buttons-cover-hazards.md)
 - [The dashboard drew a grown hazard like a withdrawn one](dashboard-correction-looks-withdrawn.md)
 - [A slow download from the dashboard failed after a minute](dashboard-download-timeout.md)
 - [The dashboard showed a frozen answer as current](dashboard-frozen-after-pause.md)
+- [After a reset of the clock, the dashboard showed an old claim as new](dashboard-future-claim-looks-fresh.md)
+- [A pending hazard around the whole view left the map clear](dashboard-hides-enclosing-hazard.md)
 - [Markers and names covered small hazards](dashboard-hides-small-hazards.md)
 - [The dashboard omitted hazards without a word](dashboard-ignores-truncation.md)
+- [An open dashboard kept a part of the new areas for good](dashboard-keeps-old-areas.md)
 - [Parts of the dashboard outlived their answer](dashboard-keeps-old-shapes.md)
 - [Discs were too narrow far from the survey's mean latitude](dashboard-narrow-discs.md)
 - ["Next pass" on a satellite or robot ignored other contacts](dashboard-next-pass.md)
 - [The dashboard misstated missing bytes and a coming plan](dashboard-overstates.md)
 - [A narrow pending line looked as if it were on board](dashboard-pending-line.md)
+- [One property reversed the digits of the next](dashboard-reverses-properties.md)
 - [The dashboard rounded large integers in properties](dashboard-rounds-properties.md)
 - [Ground outside a searched view looked clear](dashboard-unsearched-ground-looks-clear.md)
 - [A station awaited a payload, and did not name its holder](dead-holder-is-not-named.md)
@@ -174,16 +165,20 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Two manifests with one number never met](equal-manifest-numbers.md)
 - [Equal values hid the newest scan](equal-values-hide-newest-scan.md)
 - [An eviction cut a download short](eviction-cuts-download-short.md)
+- [A robot evicted a last copy while the news of its loss was on the link](eviction-precedes-announced-loss.md)
 - [The examples said "enter", and then listed only some hazards](example-omits-hazards.md)
 - [A robot above its capacity evicted a copy at risk](excess-evicts-copy-at-risk.md)
 - [An expired row of next week's plan ended a running link](expired-row-ends-link.md)
+- [A media type moved an export's columns in a spreadsheet](export-splits-at-semicolon.md)
 - [A failed mark of custody was never repeated](failed-custody-mark-is-not-repeated.md)
 - [A failed stat or read of an intact index discarded the control records](failed-read-discards-control-records.md)
+- [One failed scrape restarted an alert's three hours](failed-scrape-restarts-alert.md)
 - [A station whose writes fail hides those behind it from relaying](failed-writes-block-relaying.md)
 - [A station whose writes failed was sent the same payloads at the full rate](failed-writes-draw-full-rate.md)
+- [A station whose reads failed hid the stations behind it](failing-reads-hide-stations.md)
 - [A file that was falsely reported as absent was overwritten](false-enoent-overwrites-records.md)
 - [A start with a fast clock put `complete_since` weeks ahead](fast-clock-postdates-omission.md)
-- [A clock that is slightly ahead skips the last upload of a pass](fast-clock-skips-last-upload.md)
+- [A clock that was slightly ahead skipped the last upload of a pass](fast-clock-skips-last-upload.md)
 - [A robot whose disk other files had filled raised no alert](filled-disk-raises-no-alert.md)
 - [A station's first offer displaces a better load](first-offer-displaces-better-load.md)
 - [Brief outages voided all receipts, and kept a station from signing](flapping-archive-stops-receipts.md)
@@ -191,18 +186,23 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A robot said that it was full after its backlog was saved](full-flag-outlasts-backlog.md)
 - [A full robot could not migrate its index](full-robot-cannot-upgrade.md)
 - [A full robot of 0.1.0 did not upgrade by itself](full-robot-of-first-release-cannot-upgrade.md)
+- [A full robot downloaded the same large payloads in every pass](full-robot-repeats-large-downloads.md)
 - [A full table stored headers that its next write deleted](full-table-flips-headers.md)
 - [A correction that is dated in the future hid a hazard](future-correction-hides-hazard.md)
 - [Ground without a cell centre had full recall, and its intent was never served](ground-without-cell-centre.md)
 - [A stored group of headers kept its old index of a kind](group-keeps-kind-index.md)
+- [Digit groups in times made a plan of passes under a second](grouped-times-shrink-plan.md)
 - [A claim of history skipped the old members of a grown block](grown-block-escapes-history.md)
 - [The handshake jammed a pass that was far slower than published](handshake-jams-slow-pass.md)
-- [New headers took a robot with a full cache over its quota](headers-exceed-quota.md)
 - [New headers displaced payloads that a query had just listed](headers-displace-listed-payloads.md)
+- [New headers took a robot with a full cache over its quota](headers-exceed-quota.md)
 - [Later intents kept the next valley's old hazards away](history-limit-starves-intent.md)
+- [Dropped idle connections failed requests to the object store](idle-connections-exhaust-retries.md)
 - [Import and export succeeded without the data](import-and-export-succeed-without-data.md)
 - [Import succeeded without an unmounted disk, and without known losses](import-ignores-absent-disk-and-known-losses.md)
 - [Import succeeded without a damaged manifest](import-ignores-damaged-manifest.md)
+- [An import failed for a record that its source had replaced](import-reports-replaced-record.md)
+- [An import trusted an outdated index over zeroed segments](import-trusts-outdated-index.md)
 - [A read error during a statement discarded the control records](index-read-error-counts-as-damage.md)
 - [`half_life_s = inf` stopped `plan publish`](infinite-half-life.md)
 - [An intent's `kinds` admitted a kind that the robot had not heard of](intent-kinds-admit-newer-kind.md)
@@ -216,32 +216,22 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A kill on a full disk gave away the reserved space](kill-on-full-disk-loses-reserve.md)
 - [An upgrade that was killed in its first sync never started again](killed-upgrade-never-starts.md)
 - [`known` valued withdrawn scans, and missed those in a narrow polygon](known-contradicts-scans.md)
-- [Rows above a sorted header vanished](rows-above-header-are-dropped.md)
-- [A cut-off station with a slow clock hid a dead robot](slow-station-hides-silent-node.md)
-- [A scan at the edge of an area was neither known nor fetched](summary-without-footprint.md)
 - [Large numbers in `properties` came back rounded](large-property-is-rounded.md)
 - [The last copy was evicted or not sent](last-copies.md)
-- [Links in the bundle brought another fleet's observations into an archive](pack-links-import-other-fleet.md)
-- [Links in the bundle kept the space of a moved archive](pack-links-keep-moved-archive.md)
-- [A rolled-back station passed as whole before it had looked for newer packs](rollback-ignores-newer-packs.md)
-- [A station that restarts during two outages stays catching up](two-outages-prolong-catching-up.md)
-- [A wiped station was taken for a new one](wipe-looks-like-new-station.md)
-- [A capture or an upload evicted a possible last copy](capture-evicts-last-copy.md)
-- [A full robot refuses captures after two losses, until receipts arrive (partly open)](two-losses-refuse-captures.md)
-- [A robot refused captures although a station held its whole cache](one-receipt-leaves-store-in-custody.md)
-- [A robot evicted a last copy while the news of its loss was on the link](eviction-precedes-announced-loss.md)
-- [Robots wasted the route of an observation that was then lost](robots-waste-last-route.md)
 - [An upload that the second satellite lost never crossed a lasting crosslink again](lasting-crosslink-never-resends.md)
 - [A lasting link never reloaded what a satellite had evicted](lasting-link-never-reloads-satellite.md)
 - [A lasting link never announced a receipt again that its peer had dropped](lasting-link-withholds-expired-receipts.md)
 - [A robot that heard late of two losses refused every capture](late-news-refuses-captures.md)
 - [A link kept what was decided when it opened](link-keeps-opening-terms.md)
+- [Stations with new disks that linked to each other refused later robots](linked-new-disks-refuse-all-robots.md)
 - [A listing cursor survived a rollback, and repeated rows](listing-cursor-survives-rollback.md)
+- [Longer dials delay a fast link with a high loss (open)](long-dials-delay-lossy-pass.md)
 - [An outage of over 16 cycles stopped protecting last copies](long-outage-stops-protecting-last-copies.md)
 - [A pass idled once it had carried its planned volume](long-pass-idles-after-plan.md)
 - [The Python client sent its token for 127.0.0.2 to a proxy](loopback-token-goes-to-proxy.md)
 - [A segment that was lost with the index went unnoticed](lost-index-hides-missing-segment.md)
 - [A station forgot a lost retired stream, and never fetched it](lost-retired-stream-is-forgotten.md)
+- [The manual contradicted itself in seventeen places](manual-contradictions.md)
 - [Many failing packs hid a later outage](many-failing-packs-hide-outage.md)
 - [A robot that could not write kept its claim after an undone retraction](marks-outlive-undone-retraction.md)
 - [A station that lost a segment file raised no alert](missing-segment-raises-no-alert.md)
@@ -258,10 +248,13 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Void receipts counted after an old backup with a clock set back](old-backup-with-slow-clock.md)
 - [Robots did not relay old captures](old-capture-is-not-relayed.md)
 - [The link of the previous contact starved the next dial](old-link-starves-next-dial.md)
+- [A cut-off station's old report raised a critical alert](old-report-raises-nothing-saved.md)
 - [One old summary withheld the history of every kind](old-summary-blocks-history.md)
+- [A robot refused captures although a station held its whole cache](one-receipt-leaves-store-in-custody.md)
 - [One source took 98% of `max_bytes` that another needed](one-source-fills-max-bytes.md)
 - [One wrong read freed an intact copy when the quarantine was full](one-wrong-read-frees-copy.md)
 - [A lasting link never sent a payload again that the robot had evicted](open-link-never-resends-evicted.md)
+- [An open link waited for uploads that another peer had failed to store](open-link-waits-for-unstored-upload.md)
 - [Another fleet claimed a directory without an index](other-fleet-claims-directory-without-index.md)
 - [New uploads ended a comparison with a station in an outage](outage-and-uploads-end-comparison.md)
 - [In an outage, a station sent robots none of its local payloads](outage-blocks-local-deliveries.md)
@@ -269,19 +262,21 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Receipts counted while an upload hung](outage-during-an-upload.md)
 - [The end of an outage signed for a pack that was gone](outage-end-signs-for-missing-pack.md)
 - [An interrupted upload was not sent on the pass that was still open](overlapping-pass-drops-upload.md)
+- [Links in the bundle brought another fleet's observations into an archive](pack-links-import-other-fleet.md)
+- [Links in the bundle kept the space of a moved archive](pack-links-keep-moved-archive.md)
 - [A pack that returned with one bad byte was never read again](pack-returns-altered.md)
 - [A tiered station exceeded its quota by a third](packed-rows-exceed-quota.md)
 - [Parallel reads from a slow object store timed out for ever](parallel-reads-time-out.md)
-- [Dropped idle connections failed requests to the object store](idle-connections-exhaust-retries.md)
 - [A carrier never got the whole of a payload inside which a pass had ended](partly-uploaded-payload-never-carried.md)
 - [A passing read error on the index caused a rebuild](passing-index-error-forces-rebuild.md)
-- [A passing read error during a rebuild hid lost puts](rebuild-skips-unread-losses.md)
 - [A paused satellite kept a claim from a shared clock lead](paused-satellite-keeps-postdated-claim.md)
 - [A docked robot's link deleted this week's plan](permanent-robot-link-deletes-plan.md)
 - [A download displaced a listed payload before two minutes](pin-ends-before-two-minutes.md)
 - [Next week's plan deleted this week's](plan-start-deletes-passes.md)
 - [A power loss beside small damage freed a put silently](power-loss-and-damage-hide-a-put.md)
+- [A published page that clashed with an old backup waited for a pull](published-page-waits-for-pull.md)
 - [A pull discarded undos](pull-discards-undo.md)
+- [An upgrade left intact records in the quarantine, and called them damaged](quarantine-waits-for-second-start.md)
 - [A station's query omitted unreadable hazards under a fresh claim](query-omits-unreadable-hazard.md)
 - [Ranges waited on an open crosslink](ranges-wait-on-open-crosslink.md)
 - [A satellite kept ranges from a station link that was already open](ranges-wait-on-open-station-link.md)
@@ -291,12 +286,16 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A readmission revived the receipts of a replaced disk](readmission-revives-receipts.md)
 - [A restored station did not compare state with a readmitted one](readmitted-station-is-not-compared.md)
 - [An index rebuild forgot a missing segment file](rebuild-forgets-missing-segment.md)
+- [A passing read error during a rebuild hid lost puts](rebuild-skips-unread-losses.md)
 - [Receipts for payloads that a station cannot read](receipts-in-an-outage.md)
+- [A range that an undelivering satellite confirmed again was never saved](reconfirmed-range-is-never-saved.md)
 - [Copying the bundle again changed a store's nonce and broke its lock](recopied-bundle-changes-store-identity.md)
 - [A missing segment file was written again once its payloads were back](refetch-frees-missing-segment.md)
+- [A station that refilled its disk hid that nothing was saved](refill-hides-nothing-saved.md)
 - [Four refused pack names stopped all uploads](refused-names-block-uploads.md)
 - [A node refused the only peers that had the manifest which admits them](refused-peer-has-later-manifest.md)
 - [A refused download budget or position took effect](refused-setting-takes-effect.md)
+- [0.3.0 against 0.2.0 and the baseline](release-comparison.md)
 - [Local copies were freed during an outage, and their receipts counted](release-during-outage.md)
 - [A removed token passed while the disk was slow](removed-token-on-slow-disk.md)
 - [Two kinds with one index](renumbered-kinds.md)
@@ -309,6 +308,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A restarted station forgot which old headers it had left out](restart-forgets-omitted-history.md)
 - [A restart forgot the address of a host name](restart-forgets-resolved-address.md)
 - [A restart reset the replication lag](restart-resets-replication-lag.md)
+- [A restart or one error ended the wait for newer packs](restart-skips-unchecked-packs.md)
 - [A satellite that restarted often kept an upload that it could not deliver](restarting-carrier-keeps-upload.md)
 - [A robot that restarted between passes never reported its wrong clock](restarts-hide-clock-error.md)
 - [A robot that restarted often never saved some of its puts](restarts-stall-uploads.md)
@@ -323,8 +323,15 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A revised plan cleared or hid alerts](revision-clears-alerts.md)
 - [A revised plan overbooked a station's only antenna](revision-overbooks-antenna.md)
 - [The guard on revoking a robot's only peer counted unusable contacts](revocation-guard-unusable-contacts.md)
+- [A robot's pass carried copies that every station had](robot-passes-carry-replicated-copies.md)
 - [Relaying through a robot stopped after 1,024 observations](robot-relay-stops-at-stock-count.md)
+- [A robot relayed its oldest copies last](robot-relays-old-copies-last.md)
+- [A robot without an address linked late on a pass with a high unpublished loss](robot-without-address-hears-no-loss.md)
+- [Robots wasted the route of an observation that was then lost](robots-waste-last-route.md)
+- [A rolled-back station passed as whole before it had looked for newer packs](rollback-ignores-newer-packs.md)
+- [A watchdog that waits for a subscriber misses the next kill](ros-busy-watchdog-misses-kill.md)
 - [The ROS bridge crashed at its exit](ros-crash-at-exit.md)
+- [A bridge whose main thread hangs replaces the watchdog's mask](ros-hung-bridge-replaces-closed-mask.md)
 - [The ROS bridge dropped messages silently](ros-lost-messages.md)
 - [The keepout mask was open over a hazard](ros-open-mask.md)
 - [A pause of the ROS bridge postdated messages without a stamp](ros-paused-bridge.md)
@@ -334,6 +341,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [The ROS bridge signed hazards for the wrong ground](ros-wrong-position.md)
 - [`route_offset_m` was kilometres early near a pole](route-offset-near-pole.md)
 - [`route_offset_m` drifted on a long edge](route-offset-on-long-edge.md)
+- [Rows above a sorted header vanished](rows-above-header-are-dropped.md)
 - [A repeated query stopped the relaying of large payloads](satellite-query-stops-relayed-ranges.md)
 - [A repeated query stopped a satellite's relaying](satellite-query-stops-relaying.md)
 - [`cairn_saved_observations` counted what only one station held](saved-metric-counts-retired.md)
@@ -346,6 +354,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A robot with two links sent a station neither its last copy nor anything else](simultaneous-links-withhold-last-copy.md)
 - [An alias that was skipped in an interrupted pass never arrived](skipped-alias-escapes-claim.md)
 - [Records did not cross between stations that a satellite passes cycles apart](slow-carrier-drops-station-records.md)
+- [A cut-off station with a slow clock hid a dead robot](slow-station-hides-silent-node.md)
 - [A slow upload timed out while it progressed](slow-upload-times-out.md)
 - [An inventory of 1.8 KB exhausted a station's memory](small-inventory-exhausts-memory.md)
 - [STAC returned the complement of a polygon](stac-intersects-returns-complement.md)
@@ -359,18 +368,19 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A station said `saved` for an observation that only it held](station-says-saved-before-any-receipt.md)
 - [A stop forgot a failed mark of custody](stop-forgets-failed-custody-mark.md)
 - [A claim about summaries counted for headers](summary-claim-counts-for-headers.md)
+- [A scan at the edge of an area was neither known nor fetched](summary-without-footprint.md)
 - [One station's superseded key stopped all saving](superseded-key-stops-saving.md)
 - [A retraction that an old backup superseded did not spread](superseded-page-does-not-spread.md)
 - [A superseded scan kept a robot from getting the valid one](superseded-scan-blocks-replacement.md)
 - [A thin footprint across the antimeridian was empty in GeoParquet](thin-footprint-across-antimeridian.md)
 - [A watch kept its slot after its client had closed a TLS connection](tls-close-leaves-watch-running.md)
 - [A put stored other bytes than its client meant](transfer-coding-is-stored.md)
+- [A full robot refuses captures after two losses, until receipts arrive (partly open)](two-losses-refuse-captures.md)
+- [A station that restarts during two outages stays catching up](two-outages-prolong-catching-up.md)
 - [The undoing of an old correction's retraction did not reach robots](undone-correction-misses-history.md)
 - [The undo of a revocation never reached a robot whose only peer was revoked](undone-revocation-cuts-off-robot.md)
 - [A lost sole copy raised no alert if its record's head was destroyed](unidentified-loss-raises-no-alert.md)
 - [A pack below the mount point](unmount-during-upload.md)
-- [Stations with new disks that linked to each other refused later robots](linked-new-disks-refuse-all-robots.md)
-- [A published page that clashed with an old backup waited for a pull](published-page-waits-for-pull.md)
 - [A robot that was never published enrolled itself, and locked out one in service](unpublished-robot-enrols-itself.md)
 - [An unquoted hexadecimal secret was logged in decimal](unquoted-secret-is-logged-in-decimal.md)
 - [A station that had not read its archive passed as whole](unread-archive-passes-as-whole.md)
@@ -378,14 +388,9 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A log pipe that nobody read stopped all links](unread-log-pipe-stops-saving.md)
 - [One unreadable put made every query of its area fail](unreadable-put-fails-all-queries.md)
 - [One unreadable put made a robot's listing and export fail](unreadable-put-fails-listing.md)
-- [An import failed for a record that its source had replaced](import-reports-replaced-record.md)
 - [An unreadable scan hid a robot's own hazards](unreadable-scan-hides-own-hazards.md)
 - [A passing read error left a false loss in the status](unreadable-zeros-stay-listed-as-lost.md)
 - [A peer whose writes failed kept every put from all other links](unwritable-peer-blocks-uploads.md)
-- [An open link waited for uploads that another peer had failed to store](open-link-waits-for-unstored-upload.md)
-- [A robot without an address linked late on a pass with a high unpublished loss](robot-without-address-hears-no-loss.md)
-- [A full robot downloaded the same large payloads in every pass](full-robot-repeats-large-downloads.md)
-- [What captures had evicted was downloaded in every cycle, or never again](captures-evict-intents-payloads.md)
 - [A station that could not write a payload presented its archive as whole](unwritten-payload-is-not-missing.md)
 - [An upload delayed the first download of a slow pass](upload-buries-first-reply.md)
 - [A full station or a degraded link kept satellites from relaying](useless-link-blocks-relaying.md)
@@ -396,7 +401,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A watch kept a mark that a query had lost](watch-keeps-lost-correction.md)
 - [A watch missed an entry that returned when a chain of corrections broke](watch-misses-broken-correction-chain.md)
 - [A watch without a cursor skipped changes when it was retried](watch-retry-skips-changes.md)
+- [A wiped station was taken for a new one](wipe-looks-like-new-station.md)
 - [Two nodes with a working path never linked](working-path-never-links.md)
 - [A write error inside a payload was ignored](write-error-inside-payload.md)
 - [A zeroed segment went unreported when the index was lost too](zeroed-segment-without-index.md)
-- [An upgrade left intact records in the quarantine, and called them damaged](quarantine-waits-for-second-start.md)

@@ -8,6 +8,7 @@ use cairn_model::fleet::{NodeId, Role};
 use super::deadline::Schedule;
 use super::{FIRST_PAYLOAD_LIMIT_S, Input, Verdict};
 use crate::run::{CopyState, MismatchKind, StoredCopy, Time};
+use crate::scenario::{Fault, FaultKind};
 
 pub const FINAL_LOSS_RULE: &str = "no copy left, although one could have been kept";
 /// Rules A and B of promise 5, for an observation that ends without a copy.
@@ -180,6 +181,10 @@ fn check_recovery(input: &Input<'_>, verdict: &mut Verdict) {
 /// Returns the latest time from which the working contacts of `station` can still bring it `volume_bytes`.
 fn find_latest_recovery_start(input: &Input<'_>, station: NodeId, volume_bytes: f64) -> Time {
     let end = Time::from_seconds(input.scenario.settings.duration_s);
+    // A station that can never read again cannot find out what it has lost.
+    let is_unreadable = |fault: &&Fault| fault.kind == FaultKind::ReadError && fault.end_s.is_none();
+    let read_error = input.availability.get_faults(station).iter().copied().find(is_unreadable);
+    let end = read_error.map_or(end, |fault| Time::from_seconds(fault.start_s));
     if volume_bytes == 0.0 {
         return end;
     }

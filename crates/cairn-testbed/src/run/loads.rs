@@ -224,7 +224,9 @@ impl<'a> ObservationHistory<'a> {
     }
 
     fn iter_needed_periods(&self, node: NodeId) -> impl Iterator<Item = Range<Time>> {
-        self.stations.iter().flat_map(move |(routes, copies)| routes.iter_needed_periods(copies, node))
+        self.stations.iter().flat_map(move |(routes, copies)| {
+            routes.iter_needed_periods(copies, node).chain(routes.iter_erased_periods(copies, node))
+        })
     }
 
     /// Adds those of `hops`, which are in order of time, that count. Returns the stays on the paths of first copies.

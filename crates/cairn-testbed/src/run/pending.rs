@@ -8,7 +8,7 @@ use cairn_model::fleet::{NodeId, Role};
 
 pub(super) use self::delivery::DeliveryLists;
 use super::facts::Facts;
-use super::{CopyState, StoredCopy, Time};
+use super::{CopyState, StoredCopy, Time, find_rows};
 use crate::scenario::FaultKind;
 
 /// A period in which an observation has to be sent. Lists are sorted by `from`.
@@ -50,17 +50,23 @@ impl<'a> PendingLists<'a> {
     }
 
     /// Lists what one station stored before `horizon_s` and another lacks, if the sender was the first station to
-    /// store it, or no other delivers it within a cycle.
+    /// store it, or no other delivers it within a cycle. In the second case, each range that arrives starts a new period:
+    /// a station leaves a replica to one that is sending it.
     pub fn list_unreplicated(&self, sender: NodeId, receiver: NodeId, horizon_s: f64) -> Vec<Pending> {
         let (timelines, settings) = (self.facts.timelines, &self.facts.scenario.settings);
         let copies = timelines[sender.index()].copies.iter().filter(|copy| copy.stored < Time::from_seconds(horizon_s));
         collect_pending(
             self.facts,
-            copies.filter_map(|copy| {
+            copies.flat_map(|copy| {
                 let received = timelines[receiver.index()].find_first_stored(copy.observation);
                 let missing_s = received.to_seconds().min(settings.duration_s) - copy.stored.to_seconds();
-                (self.facts.is_first_archived(copy) || missing_s > settings.cycle_s)
-                    .then_some((copy, copy.stored..received))
+                let is_first = self.facts.is_first_archived(copy);
+                let ranges = find_rows(&timelines[receiver.index()].range_times, copy.observation, |row| row.0);
+                let range_times = ranges.iter().map(|row| row.1);
+                let restarts = range_times.filter(move |time| !is_first && (copy.stored..received).contains(time));
+                let periods = [copy.stored].into_iter().chain(restarts.clone()).zip(restarts.chain([received]));
+                let is_pending = is_first || missing_s > settings.cycle_s;
+                periods.filter(move |_| is_pending).map(move |(from, until)| (copy, from..until))
             }),
         )
     }

@@ -20,6 +20,8 @@ pub(super) struct Timeline {
     pub custody_periods: Vec<(u32, Range<Time>)>,
     /// On a satellite: each observation that was incomplete, and when. It then takes the space of the whole one.
     pub partial_periods: Vec<(u32, Range<Time>)>,
+    /// On a station: when it stored a range that left an observation incomplete. Sorted like `copies`.
+    pub range_times: Vec<(u32, Time)>,
     /// The first time at which each observation was forwarded.
     pub forwardings: Vec<(u32, Time)>,
     /// When the node released or deleted an observation of its own.
@@ -61,7 +63,9 @@ impl Timeline {
         let Replay { mut copies, custody_copies, custody_periods, forwardings, releases, partial_periods, .. } = replay;
         let partial_periods = if role == Role::Satellite { partial_periods } else { Vec::new() };
         copies.shrink_to_fit();
-        Self { copies, custody_copies, custody_periods, partial_periods, forwardings, releases, occupancy }
+        let ranges = events.iter().filter(|event| role == Role::Station && event.kind() == EventKind::MovedToCustody);
+        let range_times = ranges.map(|event| (event.observation(), event.time)).collect();
+        Self { copies, custody_copies, custody_periods, partial_periods, range_times, forwardings, releases, occupancy }
     }
 
     pub fn find_first_stored(&self, observation: u32) -> Time {

@@ -9,6 +9,7 @@ use roaring::{MultiOps, RoaringBitmap};
 
 use super::Finding;
 use super::fleet::AMPLE_STORAGE_BYTES;
+use super::permanent::is_disabled;
 use crate::run::Answer;
 use crate::scenario::{Fault, FaultKind, Scenario, Visit};
 use crate::simulator::Simulation;
@@ -115,7 +116,8 @@ impl Entry<'_> {
         let (scenario, robot) = (self.scenario, self.visit.robot);
         let idle_s = self.time_s - STARVATION_CYCLES * scenario.settings.cycle_s..self.time_s;
         let settled_s = idle_s.start - STARVATION_CYCLES * scenario.settings.cycle_s;
-        let is_harmless = |fault: &Fault| fault.end_s.is_none() && (fault.stops_node() || fault.is_fleet_wide());
+        let is_harmless =
+            |fault: &Fault| fault.end_s.is_none() && (is_disabled(scenario, fault.node) || fault.is_fleet_wide());
         let has_download = simulation.run.links.iter().any(|link| {
             let contact = &scenario.contacts[link.contact as usize];
             link.sender != robot

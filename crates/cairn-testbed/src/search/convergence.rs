@@ -4,13 +4,14 @@ use cairn_model::fleet::{NodeId, Role};
 use roaring::{MultiOps, RoaringBitmap};
 
 use super::Finding;
+use super::permanent::is_disabled;
 use crate::scenario::{FaultKind, Scenario};
 use crate::simulator::Simulation;
 
-/// Returns a finding for each node that has not converged. Nodes that are dead for good are left out.
+/// Returns a finding for each node that has not converged. Nodes that a permanent fault disables are left out.
 pub fn list_divergences(scenario: &Scenario, simulation: &Simulation) -> Vec<Finding> {
-    let running: Vec<_> =
-        scenario.iter_nodes().zip(&simulation.nodes).filter(|(_, summary)| summary.status.is_some()).collect();
+    let is_running = |node: NodeId| simulation.nodes[node.index()].status.is_some() && !is_disabled(scenario, node);
+    let running: Vec<_> = scenario.iter_nodes().zip(&simulation.nodes).filter(|(node, _)| is_running(*node)).collect();
     let surviving = running.iter().map(|&(node, summary)| {
         // A robot's cached copy of another's observation is responsible for it only once it has been saved.
         let is_responsible = |index: &u32| {
@@ -37,7 +38,7 @@ pub fn list_divergences(scenario: &Scenario, simulation: &Simulation) -> Vec<Fin
         // A station that is dead for good, and not revoked, may be the only holder of what a wiped one has lost.
         let is_revoked =
             |node| scenario.faults.iter().any(|fault| (fault.node, fault.kind) == (node, FaultKind::Revoke));
-        let is_dead = |station: &NodeId| simulation.nodes[station.index()].status.is_none() && !is_revoked(*station);
+        let is_dead = |station: &NodeId| !is_running(*station) && !is_revoked(*station);
         let awaits_only_dead = !status.awaited_stations.is_empty() && status.awaited_stations.iter().all(is_dead);
         if status.is_catching_up && !awaits_only_dead {
             divergences.push(Finding { rule: "still catching up", example: name.to_owned() });

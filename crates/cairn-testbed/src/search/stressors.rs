@@ -1,12 +1,12 @@
 //! The rarer and larger events of a trial: what operators do, and failures beyond single faults.
 
-use cairn_model::fleet::{NodeId, Role};
-use petgraph::unionfind::UnionFind;
+use cairn_model::fleet::Role;
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
 use super::faults::{Site, choose_duration_s, choose_role, choose_site};
-use crate::scenario::{Fault, FaultKind, Notice, Scenario, Visit};
+use super::permanent::{add_permanent_fault, can_spare_node};
+use crate::scenario::{ContactRow, Fault, FaultKind, Notice, Scenario, Visit};
 
 const MAX_STRESSOR_COUNT: usize = 3;
 const HOUR_S: f64 = 3600.0;
@@ -38,6 +38,12 @@ pub enum Stressor {
     CombinedFaults,
     /// The clocks of all nodes of one role are wrong by the same amount
     SharedClocks,
+    /// A satellite or station stays full, unreadable, dead or without a downlink until the end
+    PermanentFaults,
+    /// A robot or satellite restarts after each of its contacts until the end
+    RestartsBetweenPasses,
+    /// A pair of nodes is linked throughout the run, beside their other contacts
+    LastingLinks,
 }
 
 /// Adds up to [`MAX_STRESSOR_COUNT`] of `stressors`, which start before `until_s`.
@@ -71,6 +77,13 @@ pub fn add_stressors(scenario: &mut Scenario, stressors: &[Stressor], until_s: f
             Stressor::IntentChanges => injector.add_intents(),
             Stressor::CombinedFaults => injector.add_combined_faults(),
             Stressor::SharedClocks => injector.add_shared_clock_error(),
+            Stressor::PermanentFaults => {
+                for _ in 0..2 {
+                    add_permanent_fault(injector.scenario, until_s, injector.random);
+                }
+            }
+            Stressor::RestartsBetweenPasses => injector.add_restarts_between_passes(),
+            Stressor::LastingLinks => injector.add_lasting_link(),
         }
     }
     injector.add_final_visits();
@@ -151,6 +164,28 @@ impl<R: Rng> Injector<'_, R> {
         }
     }
 
+    fn add_restarts_between_passes(&mut self) {
+        let role = if self.random.random_bool(0.5) { Role::Robot } else { Role::Satellite };
+        let Site { node, .. } = choose_site(self.scenario, role, self.until_s, self.random);
+        let Scenario { contacts, faults, settings, .. } = &mut *self.scenario;
+        let starts_s = contacts.iter().filter(|contact| contact.has_node(node)).map(|contact| contact.end_s + 1.0);
+        // The node runs at the final entry.
+        let starts_s = starts_s.filter(|start_s| start_s + 10.0 < settings.duration_s);
+        faults.extend(starts_s.map(|start_s| Fault {
+            start_s,
+            end_s: Some(start_s + 1.0),
+            node,
+            kind: FaultKind::Kill,
+        }));
+    }
+
+    fn add_lasting_link(&mut self) {
+        let Site { node, peer, .. } = choose_site(self.scenario, choose_role(self.random), self.until_s, self.random);
+        let Scenario { contacts, settings, .. } = &mut *self.scenario;
+        let passes: Vec<_> = contacts.extract_if(.., |row| row.has_node(node) && row.has_node(peer)).collect();
+        contacts.insert(0, ContactRow { start_s: 0.0, end_s: settings.duration_s, ..passes[0] });
+    }
+
     fn add_manifest_changes(&mut self) {
         // A manifest only gains kinds and areas, so a node has the old one from its start.
         for node in self.scenario.iter_nodes() {
@@ -198,24 +233,4 @@ impl<R: Rng> Injector<'_, R> {
             self.scenario.visits.push(Visit { robot, area, notice, entry_s: Some(entry_s) });
         }
     }
-}
-
-/// Returns whether two stations remain without `removed` and the nodes that die for good, and every other node still
-/// has a route to each of them that passes through no robot.
-fn can_spare_node(scenario: &Scenario, removed: NodeId) -> bool {
-    let is_dead = |node: NodeId| {
-        node == removed
-            || scenario.faults.iter().any(|fault| fault.node == node && fault.stops_node() && fault.end_s.is_none())
-    };
-    let is_relay = |node: NodeId| !is_dead(node) && scenario.get_role(node) != Role::Robot;
-    let mut components = UnionFind::new(scenario.nodes.len());
-    for contact in scenario.contacts.iter().filter(|contact| is_relay(contact.node_a) && is_relay(contact.node_b)) {
-        components.union(contact.node_a.index(), contact.node_b.index());
-    }
-    let stations: Vec<_> = scenario.iter_role(Role::Station).filter(|station| !is_dead(*station)).collect();
-    let is_connected = |node: NodeId| match scenario.get_role(node) {
-        Role::Robot => scenario.contacts.iter().any(|row| row.has_node(node) && is_relay(row.get_peer(node))),
-        Role::Satellite | Role::Station => components.equiv(node.index(), stations[0].index()),
-    };
-    stations.len() >= 2 && scenario.iter_nodes().filter(|node| !is_dead(*node)).all(is_connected)
 }

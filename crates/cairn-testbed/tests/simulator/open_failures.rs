@@ -64,11 +64,3 @@ fn wipes_of_every_node_lose_only_what_the_remaining_contacts_cannot_carry() {
         "more bytes are lost than the capacity bound excuses: {lost_bytes} > {excused_bytes}"
     );
 }
-
-/// A wipe interrupts one station's transfer, and the checker counts another station's link as ready in hindsight.
-#[test]
-#[should_panic(expected = "the checker reports a late first payload")]
-fn link_is_not_ready_while_another_station_sends_the_payload() {
-    let violations = find_violations("wrong-ready-time");
-    assert!(violations.is_empty(), "the checker reports a late first payload: {violations:?}");
-}
