@@ -186,13 +186,9 @@ async fn download_may_start_later_than_the_timeout_while_the_node_responds() {
     assert!(client.get_payload(&header).await.unwrap() == payload);
 }
 
-/// Returns how many downloads and other requests a client starts before it gives up on a payload of 1 MiB, which the
+/// Returns how many downloads and other requests a client starts before it gives up on the payload of `header`, which the
 /// server never sends. With `answers_probes`, the server responds to every other request.
-async fn count_stalled_requests(answers_probes: bool) -> [usize; 2] {
-    let node = TestNode::start_robot();
-    let writer = node.build_client(Scope::Write);
-    let id = writer.put_observation(&build_parameters("scan", 0), "text/plain", vec![7; 1 << 20]).await.unwrap().id;
-    let header = writer.get_observation(&id).await.unwrap().header;
+async fn count_stalled_requests(header: &cairn_client::Header, answers_probes: bool) -> [usize; 2] {
     let options = ClientOptions { retry_count: 0, timeout: Duration::from_secs(2), ..ClientOptions::default() };
     let (socket, client) = reserve_address("token", options);
     let (listener, mut counts, mut streams) = (socket.listen(8).unwrap(), [0; 2], Vec::new());
@@ -212,12 +208,17 @@ async fn count_stalled_requests(answers_probes: bool) -> [usize; 2] {
     };
     tokio::select! {
         () = serve_requests => {}
-        result = client.get_payload(&header) => assert!(matches!(result, Err(Error::Timeout(_))), "{result:?}"),
+        result = client.get_payload(header) => assert!(matches!(result, Err(Error::Timeout(_))), "{result:?}"),
     }
     counts
 }
 
 #[tokio::test]
 async fn stalled_download_ends_at_its_limit_or_with_a_silent_node_and_is_not_repeated() {
-    assert_eq!(tokio::join!(count_stalled_requests(true), count_stalled_requests(false)), ([1, 4], [1, 1]));
+    let node = TestNode::start_robot();
+    let writer = node.build_client(Scope::Write);
+    let id = writer.put_observation(&build_parameters("scan", 0), "text/plain", vec![7; 1 << 20]).await.unwrap().id;
+    let header = writer.get_observation(&id).await.unwrap().header;
+    let counts = tokio::join!(count_stalled_requests(&header, true), count_stalled_requests(&header, false));
+    assert_eq!(counts, ([1, 4], [1, 1]));
 }
