@@ -7,11 +7,11 @@ Found by the project's own test `put_displaces_a_download_in_progress`, which hu
 **Cause.** An abandoned dial sends no close, so the acceptor went on repeating its answer. Once those answers had filled the link's queue, each later answer missed its dial's timeout, and added more.
 A failed dial also counted as evidence of loss, which shortened the next ones and doubled their datagrams.
 
-**Fix.** A new dial from the same address and node ends the acceptor's earlier handshake. After five failed dials to a peer that is heard, five last three times as long and double nothing, in turn.
+**Fix.** A new dial from the same address and node ends the acceptor's earlier handshake. Once answers come too late, dials last three times as long and double nothing.
 
 **Failed attempt.** Deriving the longer timeout from the published rate changed nothing: a rate under 2.4 kbit/s counts as unpublished, and the jam needs no published rate.
 
 **Test.** `abandoned_dials_do_not_jam_a_slow_link_for_good` timed out twice without the fix, and took 19 s twice with it. The first test then passed 200 of 200 runs, at a higher load.
 At 3.6 and 2.4 kbit/s, with speed 20, the link still stays jammed; that is the known issue of passes under 4.5 kbit/s.
 
-**Cost.** If one direction of a link has been dead for over 20 s while the other works, its return can take up to 13 s to be noticed, by the timers. With a high loss it took [up to 68 s](long-dials-delay-lossy-pass.md).
+**Cost.** The first version took five failed dials for a jam, which [delayed lossy links](long-dials-delay-lossy-pass.md).

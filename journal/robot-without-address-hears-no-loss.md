@@ -14,7 +14,7 @@
 | Links after 13 s or more | 6 | 3 |
 | First payloads after more than 20 s | 2 | 2 |
 
-**Not fixed.** The late first payloads that remain were on links that had opened after 5 and 13 s. They were not traced; quinn's back-off and the small opening window after a handshake with losses are the suspects.
+The late first payloads that remained were on links that had opened after 5 and 13 s, and had [another cause](lossy-link-stalls-after-opening.md).
 
 **Cost.** 32 bytes a second each way until the link opens. At 4.8 kbit/s, and 9.6 kbit/s in half duplex, the first payload comes up to 1 s later.
 

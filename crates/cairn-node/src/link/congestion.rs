@@ -6,6 +6,7 @@
 
 mod opening;
 mod shared;
+mod tail_probe;
 
 use std::any::Any;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use quinn_proto::RttEstimator;
 
 use self::opening::OpeningWindow;
 use self::shared::SharedChannelWindow;
+use self::tail_probe::TailProbe;
 use super::profile::{LinkProfile, PACKET_BYTES};
 use super::rate::{MIN_DATA_DATAGRAM_BYTES, RateEstimator};
 
@@ -35,6 +37,7 @@ struct State {
     profile: LinkProfile,
     source: RateSource,
     opening_window: Option<OpeningWindow>,
+    tail_probe: TailProbe,
     air_time_share: f64,
     /// The bytes of data sent beyond [`MAX_OVERSHOOT`] times the rate, as of `excess_updated_at`.
     excess_bytes: f64,
@@ -52,6 +55,7 @@ impl State {
             profile,
             source,
             opening_window: None,
+            tail_probe: TailProbe::default(),
             air_time_share: if profile.is_half_duplex { 0.5 } else { 1.0 },
             excess_bytes: 0.0,
             excess_updated_at: Instant::now(),
@@ -109,11 +113,17 @@ impl RateController {
         controller
     }
 
+    pub fn from_connection(connection: &quinn::Connection) -> Self {
+        let controller = connection.congestion_state().into_any().downcast::<Self>();
+        *controller.expect("every transport configuration has a rate controller")
+    }
+
     /// Returns the controller of `connection`, restarted with the `profile` of the authenticated peer.
     pub fn restart_for(connection: &quinn::Connection, profile: LinkProfile) -> Self {
-        let controller = connection.congestion_state().into_any().downcast::<Self>();
-        let controller = *controller.expect("every transport configuration has a rate controller");
-        *controller.state.lock() = State::new(profile);
+        let controller = Self::from_connection(connection);
+        let mut state = State::new(profile);
+        state.tail_probe.set_min_rtt(connection.min_rtt());
+        *controller.state.lock() = state;
         controller.update_window(&controller.state.lock());
         controller
     }
@@ -127,6 +137,16 @@ impl RateController {
     /// Returns the bytes that may be written at `now`, beyond urgent messages. QUIC has yet to send `unsent_bytes`.
     pub fn get_free_bytes(&self, now: Instant, unsent_bytes: f64) -> usize {
         self.state.lock().opening_window.as_ref().map_or(usize::MAX, |window| window.get_free_bytes(now, unsent_bytes))
+    }
+
+    pub fn record_write(&self, now: Instant) {
+        self.state.lock().tail_probe.record_write(now);
+    }
+
+    /// See [`TailProbe::poll_probe`].
+    pub fn poll_probe(&self, now: Instant) -> (bool, Duration) {
+        let State { profile, tail_probe, .. } = &mut *self.state.lock();
+        tail_probe.poll_probe(profile, now)
     }
 
     /// Returns the wire bytes per real second at which to send now.
@@ -173,6 +193,7 @@ impl Controller for RateController {
 
     fn on_ack(&mut self, now: Instant, sent_at: Instant, bytes: u64, _is_app_limited: bool, rtt: &RttEstimator) {
         let mut state = self.state.lock();
+        state.tail_probe.set_min_rtt(rtt.min().min(now.saturating_duration_since(sent_at)));
         if let Some(window) = &mut state.opening_window {
             window.record_acknowledgement(bytes, now.saturating_duration_since(sent_at), rtt.min());
         }
@@ -184,8 +205,9 @@ impl Controller for RateController {
 
     fn on_end_acks(&mut self, now: Instant, in_flight: u64, _is_app_limited: bool, _largest_acked: Option<u64>) {
         let mut state = self.state.lock();
+        state.tail_probe.record_acknowledgements(now, in_flight);
         if let Some(window) = &mut state.opening_window {
-            window.set_in_flight_bytes(in_flight);
+            window.set_in_flight_bytes(in_flight, now);
         }
         if let RateSource::Shared(window) = &mut state.source {
             window.finish_acknowledgements(in_flight);

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use cairn_model::fleet::NodeId;
@@ -13,7 +14,7 @@ use tokio::runtime;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::error::Elapsed;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::beacon::{Beacon, BeaconKind, ReceivedBeacon};
 use super::profile::{DialTiming, LinkProfile};
@@ -38,6 +39,10 @@ pub enum EndpointEvent {
     Dialed(Box<Incoming>),
     HandshakeFinished { dialed_peer: Option<NodeId>, path_kind: PathKind, result: Result<Connection> },
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error("the answer to the dial was lost")]
+pub struct LostAnswer;
 
 /// The socket of one address family.
 struct Family {
@@ -148,11 +153,26 @@ impl Endpoint {
         config.initial_dst_cid_provider(Arc::new(move || dial_id));
         self.spawn_handshake(Some(peer), path_kind, async move {
             let (endpoint, socket) = family.with_context(|| format!("cannot open a socket for address {address}"))?;
+            let loss = socket.dials.lock().add_dial(dial_id, address);
             let mut connecting = endpoint.connect_with(config, address, &crate::fleet::get_server_name(peer))?;
-            let answer = timeout(timing.timeout, connecting.handshake_data()).await;
-            answer.inspect_err(|_| socket.silence_dial(dial_id))??;
+            let wait_for_loss = async {
+                loss.notified().await;
+                tokio::time::sleep(timing.loss_timeout).await;
+            };
+            let answer = tokio::select! {
+                biased;
+                answer = timeout(timing.timeout, connecting.handshake_data()) => answer.map_err(anyhow::Error::from),
+                () = wait_for_loss => Err(LostAnswer.into()),
+            };
+            answer.inspect_err(|_| socket.dials.lock().abandon_dial(dial_id))??;
             Ok(timeout(3 * timing.timeout, connecting).await??)
         });
+    }
+
+    /// See [`super::dial_log::DialLog::count_late_answers`].
+    pub fn count_late_answers(&self, address: SocketAddr, max_age: Duration) -> usize {
+        let family = self.families[get_family_index(address)].as_ref();
+        family.map_or(0, |family| family.socket.dials.lock().count_late_answers(address, Instant::now(), max_age))
     }
 
     /// quinn computes the answer under the endpoint's lock, so this thread does that. Workers would wait for the lock,
@@ -225,6 +245,6 @@ pub fn is_routine_handshake_failure(error: &anyhow::Error) -> bool {
         Some(ConnectionError::ConnectionClosed(close)) => {
             [TransportErrorCode::APPLICATION_ERROR, TransportErrorCode::CONNECTION_REFUSED].contains(&close.error_code)
         }
-        _ => error.is::<Elapsed>(),
+        _ => error.is::<Elapsed>() || error.is::<LostAnswer>(),
     }
 }

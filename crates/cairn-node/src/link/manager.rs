@@ -27,7 +27,9 @@ use super::Link;
 use super::beacon::{Beacon, BeaconKind, ReceivedBeacon};
 use super::directory::PeerDirectory;
 use super::discovery::Discovery;
-use super::endpoint::{Endpoint, EndpointEvent, PathKind, find_claimed_dialer, is_routine_handshake_failure};
+use super::endpoint::{
+    Endpoint, EndpointEvent, LostAnswer, PathKind, find_claimed_dialer, is_routine_handshake_failure,
+};
 use super::manifest_request::ManifestRequests;
 use super::outbox::Outbox;
 use super::profile::PlanHint;
@@ -116,7 +118,8 @@ impl LinkManager {
                     EndpointEvent::Dialed(incoming) => self.accept_dial(*incoming).await,
                     EndpointEvent::HandshakeFinished { dialed_peer, path_kind, result } => {
                         if let Some(peer) = dialed_peer {
-                            self.attempts.entry(peer).or_default().is_dialing = false;
+                            let is_answer_lost = result.as_ref().is_err_and(|error| error.is::<LostAnswer>());
+                            self.attempts.entry(peer).or_default().finish_dial(is_answer_lost);
                         }
                         if let Err(error) = result.and_then(|connection| self.open_link(connection, path_kind)) {
                             if !is_routine_handshake_failure(&error) {

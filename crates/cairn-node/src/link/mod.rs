@@ -5,6 +5,7 @@
 
 mod beacon;
 mod congestion;
+mod dial_log;
 mod directory;
 mod discovery;
 mod endpoint;

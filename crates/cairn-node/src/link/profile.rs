@@ -54,12 +54,14 @@ pub struct DialTiming {
     pub initial_rtt: Duration,
     /// How long the dial waits for an answer before a fresh one replaces it.
     pub timeout: Duration,
+    /// How long it still waits once a later packet of the peer has overtaken the answer.
+    pub loss_timeout: Duration,
 }
 
 impl DialTiming {
     /// Returns the timing for a link whose queue the answers to earlier dials have filled.
     pub fn stretch_durations(self) -> Self {
-        Self { initial_rtt: 3 * self.initial_rtt, timeout: 3 * self.timeout }
+        Self { initial_rtt: 3 * self.initial_rtt, timeout: 3 * self.timeout, ..self }
     }
 }
 
@@ -202,6 +204,8 @@ impl LinkProfile {
             // With the whole of a long round trip, a pass that opens just after the dial would wait for three of them.
             initial_rtt: (self.estimate_rtt() / 2).max(self.scale_duration(rtt_ms, 10)),
             timeout: (3 * self.estimate_rtt()).min(self.get_answer_timeout()).max(min_timeout),
+            // The acceptor of a short dial soon repeats its answer.
+            loss_timeout: if is_long { self.scale_duration(2 * REORDERING_MS, 100) } else { min_timeout },
         }
     }
 

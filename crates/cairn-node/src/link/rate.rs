@@ -80,6 +80,8 @@ struct Round {
     /// The UDP payload bytes that the peer would acknowledge, and those that it did.
     data_bytes: u64,
     acknowledged_bytes: u64,
+    /// Whether one of those packets had at least [`MIN_DATA_DATAGRAM_BYTES`].
+    has_acknowledged_data: bool,
     /// Each acknowledged packet's round-trip time against its send time, in seconds.
     delays: LineFit,
 }
@@ -190,6 +192,7 @@ impl RateEstimator {
             wire_bytes: 0.0,
             data_bytes: 0,
             acknowledged_bytes: 0,
+            has_acknowledged_data: false,
             delays: LineFit::default(),
         });
     }
@@ -198,6 +201,7 @@ impl RateEstimator {
     pub fn record_acknowledgement(&mut self, now: Instant, sent_at: Instant, udp_bytes: u64) {
         if let Some(round) = self.open_rounds.iter_mut().rfind(|round| round.started_at <= sent_at) {
             round.acknowledged_bytes += udp_bytes;
+            round.has_acknowledged_data |= udp_bytes >= MIN_DATA_DATAGRAM_BYTES;
             round.delays.add_point((sent_at - round.started_at).as_secs_f64(), (now - sent_at).as_secs_f64());
         }
         // The margin leaves time for a round's reordered packets.
@@ -214,8 +218,9 @@ impl RateEstimator {
     }
 
     fn finish_round(&mut self, round: &Round) {
-        // A round without any acknowledgement was an outage, which says nothing about the rate.
-        if round.acknowledged_bytes == 0 {
+        // A round that has delivered no data was an outage, which says nothing about the rate. So was one that a dialer sent
+        // while the last flight of its handshake was lost.
+        if !round.has_acknowledged_data {
             return;
         }
         if (round.data_bytes as f64) < ROUND_BYTES / 3.0 || round.duration < self.limits.min_round_duration {

@@ -4,6 +4,7 @@
 //! within a second. So chunks are taken from quinn as they arrive, and wait here for the gaps before them.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
 use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 use quinn::{Connection, RecvStream, VarInt};
 use tokio::io::{AsyncRead, ReadBuf};
 
+use super::congestion::RateController;
 use super::profile::LinkProfile;
 
 /// Bounds the bytes that wait behind a gap. It is 14 s of a 150 Mbit/s link.
@@ -101,6 +103,21 @@ impl ReceiveWindow {
         let window = Self { connection, profile, measurement: Mutex::new(measurement) };
         window.widen_window(&mut window.measurement.lock(), profile.receive_rate);
         window
+    }
+
+    /// Sends each probe that the connection's [`RateController`] calls for. quinn has no call that sends a ping, but announces
+    /// a window that has grown by a byte, and the peer acknowledges that.
+    pub async fn send_probes(&self) -> Infallible {
+        let controller = RateController::from_connection(&self.connection);
+        loop {
+            let (is_due, interval) = controller.poll_probe(Instant::now());
+            if is_due {
+                let mut measurement = self.measurement.lock();
+                measurement.window_bytes += 1.0;
+                self.connection.set_receive_window(VarInt::from_u32(measurement.window_bytes as u32));
+            }
+            tokio::time::sleep(interval).await;
+        }
     }
 
     fn record_bytes(&self, byte_count: usize) {

@@ -48,11 +48,17 @@ pub async fn receive_streams(link: &Arc<Link>, handle: &NodeHandle) {
     // An offer that overtook the verified prefix of an interrupted transfer would be granted those chunks again.
     let _ = tokio::time::timeout(PREVIOUS_RECEPTION_TIMEOUT, link.receptions.closed()).await;
     let window = Arc::new(ReceiveWindow::new(link.connection.clone(), link.get_profile()));
-    let Ok(control) = link.connection.accept_uni().await else { return };
-    let control = OrderedStream::new(control, window.clone());
-    tokio::join!(async { close_link(receive_messages(link, handle, control).await) }, async {
-        close_link(receive_payloads(link, handle, window).await);
-    });
+    let receive = async {
+        let Ok(control) = link.connection.accept_uni().await else { return };
+        let control = OrderedStream::new(control, window.clone());
+        tokio::join!(async { close_link(receive_messages(link, handle, control).await) }, async {
+            close_link(receive_payloads(link, handle, window.clone()).await);
+        });
+    };
+    tokio::select! {
+        () = receive => {}
+        never = window.send_probes() => match never {},
+    }
 }
 
 /// Returns the next whole message of a control stream, and whether it came in fragments. `bulk_buffer` keeps the fragments

@@ -60,6 +60,7 @@ pub async fn write_bursts(link: &Arc<Link>, handle: &NodeHandle) -> Result<Infal
         control.write_all_chunks(&mut burst.control).await?;
         payload.write_all_chunks(&mut burst.payload).await?;
         pacer.record_write(now, burst.byte_count);
+        controller.record_write(now);
         if burst.completes_headers {
             let link = link.clone();
             handle.reporter.submit_command(move |driver| {

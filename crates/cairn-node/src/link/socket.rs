@@ -1,6 +1,6 @@
 //! The UDP sockets that carry QUIC and beacons.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::pin::Pin;
@@ -10,11 +10,13 @@ use std::task::{Context, Poll, ready};
 use parking_lot::Mutex;
 use quinn::udp::{RecvMeta, Transmit};
 use quinn::{AsyncUdpSocket, ConnectionId, Runtime, TokioRuntime, UdpPoller};
-use quinn_proto::{DEFAULT_SUPPORTED_VERSIONS, FixedLengthConnectionIdParser, PartialDecode};
+use quinn_proto::{DEFAULT_SUPPORTED_VERSIONS, FixedLengthConnectionIdParser, PartialDecode, ProtectedHeader};
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 use super::beacon::{Beacon, ReceivedBeacon};
+use super::dial_log::DialLog;
 
 /// The kernel grants at most `net.core.rmem_max` and `wmem_max`, and uses the memory only while packets wait.
 const BUFFER_BYTES: usize = 16 << 20;
@@ -22,8 +24,6 @@ const BUFFER_BYTES: usize = 16 << 20;
 const LONG_HEADER_BIT: u8 = 0x80;
 /// Dials that are never answered leave entries behind.
 const MAX_DUPLICATED_HANDSHAKE_COUNT: usize = 4096;
-/// A node dials each peer every few seconds at most, and quinn keeps an abandoned dial for about as long.
-const MAX_SILENCED_DIAL_COUNT: usize = 256;
 
 /// Returns the socket of `listen`. An unspecified IP address means both families, so the other family's socket on the
 /// same port follows, if the machine has that family.
@@ -60,8 +60,7 @@ pub struct BeaconSocket {
     beacons: mpsc::Sender<ReceivedBeacon>,
     /// By destination: whether the first datagram has been sent.
     duplicated_handshakes: Mutex<HashMap<SocketAddr, bool>>,
-    /// The first connection ids of the latest abandoned dials.
-    silenced_dials: Mutex<VecDeque<ConnectionId>>,
+    pub dials: Mutex<DialLog>,
 }
 
 impl BeaconSocket {
@@ -71,7 +70,7 @@ impl BeaconSocket {
         options.set_recv_buffer_size(BUFFER_BYTES)?;
         options.set_send_buffer_size(BUFFER_BYTES)?;
         let inner = TokioRuntime.wrap_udp_socket(socket)?;
-        Ok(Arc::new(Self { inner, beacons, duplicated_handshakes: Mutex::default(), silenced_dials: Mutex::default() }))
+        Ok(Arc::new(Self { inner, beacons, duplicated_handshakes: Mutex::default(), dials: Mutex::default() }))
     }
 
     /// Sends each flight of the next handshake with `destination` twice. Nothing else can arrive before them, and quinn
@@ -85,18 +84,11 @@ impl BeaconSocket {
         handshakes.insert(destination, false);
     }
 
-    /// Drops what the unanswered dial `id` still sends. quinn pads its close to a full datagram, and repeats that for each
-    /// late answer, which on a slow link would delay the next dial until that is abandoned too.
-    pub fn silence_dial(&self, id: ConnectionId) {
-        let mut dials = self.silenced_dials.lock();
-        dials.truncate(MAX_SILENCED_DIAL_COUNT - 1);
-        dials.push_front(id);
-    }
-
+    /// Drops what an abandoned dial still sends. quinn pads its close to a full datagram, and repeats that for each late answer,
+    /// which on a slow link would delay the next dial until that is abandoned too.
     fn is_silenced(&self, transmit: &Transmit) -> bool {
-        is_handshake(transmit)
-            && decode_first_packet(transmit)
-                .is_some_and(|(packet, _)| self.silenced_dials.lock().contains(packet.dst_cid()))
+        decode_connection_ids(transmit.contents)
+            .is_some_and(|(destination_id, source_id)| self.dials.lock().record_send(destination_id, source_id))
     }
 
     /// Selects the first datagram of a handshake, and the one that ends this side's part. Retransmissions come in pairs.
@@ -106,7 +98,7 @@ impl BeaconSocket {
         }
         let mut handshakes = self.duplicated_handshakes.lock();
         let Some(has_started) = handshakes.get_mut(&transmit.destination) else { return false };
-        if decode_first_packet(transmit).is_some_and(|(_, is_coalesced)| is_coalesced) {
+        if is_coalesced(transmit) {
             return handshakes.remove(&transmit.destination).is_some();
         }
         !std::mem::replace(has_started, true)
@@ -129,13 +121,23 @@ fn is_handshake(transmit: &Transmit) -> bool {
     transmit.contents.first().is_some_and(|byte| byte & LONG_HEADER_BIT != 0)
 }
 
-/// Also returns whether the first datagram holds further QUIC packets, as the one with a side's certificate does.
-fn decode_first_packet(transmit: &Transmit) -> Option<(PartialDecode, bool)> {
+/// Returns the destination and source connection ids of `datagram`, if it starts with a packet of a handshake.
+fn decode_connection_ids(datagram: &[u8]) -> Option<(ConnectionId, ConnectionId)> {
+    datagram.first().filter(|byte| *byte & LONG_HEADER_BIT != 0)?;
+    let (mut input, parser) = (io::Cursor::new(datagram.into()), FixedLengthConnectionIdParser::new(0));
+    match ProtectedHeader::decode(&mut input, &parser, DEFAULT_SUPPORTED_VERSIONS, true).ok()? {
+        ProtectedHeader::Initial(header) => Some((header.dst_cid, header.src_cid)),
+        ProtectedHeader::Long { dst_cid, src_cid, .. } => Some((dst_cid, src_cid)),
+        _ => None,
+    }
+}
+
+/// Returns whether the first datagram holds several QUIC packets, as the one with a side's certificate does.
+fn is_coalesced(transmit: &Transmit) -> bool {
     let datagram = &transmit.contents[..transmit.segment_size.unwrap_or(transmit.contents.len())];
     // Only short headers use the parser.
     let parser = FixedLengthConnectionIdParser::new(0);
-    let (packet, rest) = PartialDecode::new(datagram.into(), &parser, DEFAULT_SUPPORTED_VERSIONS, true).ok()?;
-    Some((packet, rest.is_some()))
+    PartialDecode::new(datagram.into(), &parser, DEFAULT_SUPPORTED_VERSIONS, true).is_ok_and(|(_, rest)| rest.is_some())
 }
 
 impl AsyncUdpSocket for BeaconSocket {
@@ -148,8 +150,12 @@ impl AsyncUdpSocket for BeaconSocket {
         let count = ready!(self.inner.poll_recv(context, buffers, metadata))?;
         for (buffer, meta) in buffers.iter().zip(&metadata[..count]) {
             // Receive offload may have joined several datagrams.
-            for beacon in buffer[..meta.len].chunks(meta.stride.max(1)).filter_map(Beacon::decode) {
-                let _ = self.beacons.try_send(ReceivedBeacon { beacon, source: meta.addr, local_ip: meta.dst_ip });
+            for datagram in buffer[..meta.len].chunks(meta.stride.max(1)) {
+                if let Some(beacon) = Beacon::decode(datagram) {
+                    let _ = self.beacons.try_send(ReceivedBeacon { beacon, source: meta.addr, local_ip: meta.dst_ip });
+                } else if let Some((destination_id, _)) = decode_connection_ids(datagram) {
+                    self.dials.lock().record_reception(destination_id, datagram.len(), Instant::now());
+                }
             }
         }
         Poll::Ready(Ok(count))

@@ -162,7 +162,7 @@ async fn dialer_waits_for_the_confirmation_on_a_link_that_its_handshake_has_fill
 }
 
 /// Returns the scenario second of the first `expected` event of `node` after `since_s`.
-async fn wait_for_event(network: &Network, node: NodeId, since_s: f64, expected: NodeEvent) -> f64 {
+pub async fn wait_for_event(network: &Network, node: NodeId, since_s: f64, expected: NodeEvent) -> f64 {
     let find_event =
         || network.read_events(node).into_iter().find(|(time_s, event)| *time_s > since_s && *event == expected);
     wait_until(&format!("{node:?} logs {expected:?}"), async || find_event().is_some()).await;

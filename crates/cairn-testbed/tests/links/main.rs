@@ -6,6 +6,7 @@ mod conditions;
 mod dialing;
 mod discovery;
 mod lasting_links;
+mod loss;
 mod network;
 mod puts;
 mod stalled_disk;

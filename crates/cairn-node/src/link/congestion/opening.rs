@@ -19,6 +19,8 @@ pub struct OpeningWindow {
     window_bytes: f64,
     in_flight_bytes: f64,
     queue_delay: Duration,
+    /// See [`Self::set_in_flight_bytes`].
+    resume_at: Instant,
     end_at: Instant,
 }
 
@@ -32,6 +34,7 @@ impl OpeningWindow {
             window_bytes: packet_count * PACKET_BYTES,
             in_flight_bytes: 0.0,
             queue_delay,
+            resume_at: now,
             end_at: now + profile.scale_duration(DURATION_MS, 0),
         })
     }
@@ -40,7 +43,7 @@ impl OpeningWindow {
     pub fn get_free_bytes(&self, now: Instant, unsent_bytes: f64) -> usize {
         let free_bytes = self.window_bytes - self.in_flight_bytes - unsent_bytes;
         match now < self.end_at {
-            true if free_bytes < PACKET_BYTES / 2.0 => 0,
+            true if free_bytes < PACKET_BYTES / 2.0 || now < self.resume_at => 0,
             true => free_bytes as usize,
             false => usize::MAX,
         }
@@ -62,7 +65,33 @@ impl OpeningWindow {
         }
     }
 
-    pub fn set_in_flight_bytes(&mut self, bytes: u64) {
+    /// The ACK that frees a window of one packet often comes with the reply to an offer. So the window stays closed until the
+    /// granted payload has been read, which would otherwise wait for seconds behind a packet of bulk messages.
+    pub fn set_in_flight_bytes(&mut self, bytes: u64, now: Instant) {
+        if self.window_bytes < 1.5 * PACKET_BYTES && self.in_flight_bytes - bytes as f64 >= PACKET_BYTES / 2.0 {
+            self.resume_at = now + self.queue_delay;
+        }
         self.in_flight_bytes = bytes as f64;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::link::profile::tests::{CONTACT, build_profile};
+
+    #[test]
+    fn only_a_window_of_one_packet_pauses_after_an_acknowledgement() {
+        let now = Instant::now();
+        for (handshake_s, expected) in [(4, [0, 1500]), (1, [3000, 3000])] {
+            let mut window =
+                OpeningWindow::new(&build_profile(CONTACT), Duration::from_secs(handshake_s), now).unwrap();
+            window.record_send(1252);
+            window.set_in_flight_bytes(0, now);
+            assert_eq!(
+                [100, 250].map(|time_ms| window.get_free_bytes(now + Duration::from_millis(time_ms), 0.0)),
+                expected
+            );
+        }
     }
 }

@@ -27,10 +27,10 @@ const FALLBACK_DELAY_MS: i64 = 5000;
 const MAX_SILENCE_MS: i64 = 150_000;
 /// A failed handshake is evidence of loss for this long, which exceeds two long dials.
 pub const LOSS_EVIDENCE_MS: i64 = 15_000;
-/// A full queue on a slow link can hold the peer's beacons back for this long.
+/// A late answer is evidence of a full queue for this long.
 const JAM_EVIDENCE_MS: i64 = 60_000;
-/// After this many failed dials to a peer that is heard, as many allow for a full queue, and so on in turn.
-const DIALS_PER_PHASE: u32 = 5;
+/// One late answer may be the repeat of a lost one.
+const MIN_LATE_ANSWER_COUNT: usize = 2;
 /// Keeps the first packet of a dial from arriving just before the link opens.
 pub const START_MARGIN: Duration = Duration::from_millis(1);
 
@@ -44,8 +44,6 @@ pub struct Attempt {
     dial_count: u32,
     /// The dials since the last link, from the first that was sent while the peer was heard. It shows loss, not an outage.
     lost_dial_count: u32,
-    /// The dials in a row that began soon after the peer was heard, without a link since.
-    heard_dial_count: u32,
     /// When the running dial repeats its first datagram, and when the peer that it dials was last heard.
     repetition_at: Option<Instant>,
     heard_at: Option<Instant>,
@@ -70,7 +68,7 @@ impl Attempt {
 
     pub fn record_link(&mut self) {
         (self.lost_dial_count, self.incoming_dial_at, self.heard_period) = (0, None, None);
-        (self.heard_dial_count, self.heard_at) = (0, None);
+        self.heard_at = None;
     }
 
     /// Returns whether the peer's previous dial has failed too, at most `max_age` ago.
@@ -86,12 +84,11 @@ impl Attempt {
         }
     }
 
-    /// Returns whether the new dial should assume that the earlier ones have filled a slow link.
-    fn record_dial(&mut self, now: Instant, max_silence: Duration) -> bool {
-        let is_heard = self.heard_at.is_some_and(|heard_at| now <= heard_at + max_silence);
-        let earlier_count = if is_heard { self.heard_dial_count } else { 0 };
-        self.heard_dial_count = earlier_count + u32::from(is_heard);
-        earlier_count / DIALS_PER_PHASE % 2 == 1
+    pub fn finish_dial(&mut self, is_answer_lost: bool) {
+        self.is_dialing = false;
+        if is_answer_lost {
+            (self.heard_at, self.lost_dial_count) = (Some(Instant::now()), self.lost_dial_count.max(1));
+        }
     }
 
     /// Counts a new dial. Returns how many have failed in a row since the peer was heard, within `max_silence`.
@@ -232,10 +229,10 @@ impl LinkManager {
         let path_kind = if is_listed || is_only_path { PathKind::Primary } else { PathKind::Alternative };
         let mut profile = self.directory.build_profile(self.directory.find_hint(peer, path_kind), address);
         let (now, max_silence) = (Instant::now(), self.to_real_interval(LOSS_EVIDENCE_MS));
-        let jam_silence = self.to_real_interval(JAM_EVIDENCE_MS);
+        let late_count = self.endpoint.count_late_answers(address, self.to_real_interval(JAM_EVIDENCE_MS));
         let attempt = self.attempts.entry(peer).or_default();
         let lost_count = attempt.count_lost_dials(now, max_silence) / addresses.len().max(1) as u32;
-        let is_jammed = attempt.record_dial(now, jam_silence);
+        let is_jammed = late_count >= MIN_LATE_ANSWER_COUNT;
         if lost_count > 0 && !is_jammed {
             profile = profile.assume_high_loss();
         }

@@ -162,3 +162,14 @@ fn link_without_a_published_rate_is_filled_within_seconds() {
         }
     }
 }
+
+#[test]
+fn round_of_which_only_small_packets_arrive_leaves_the_rate() {
+    let Model { mut estimator, origin, .. } = Model::new(PUBLISHED_RATE, 0);
+    estimator.record_send(origin, 9000, 9200.0);
+    for sent_at in [100, 600].map(|time_ms| origin + Duration::from_millis(time_ms)) {
+        estimator.record_send(sent_at, 118, 146.0);
+        estimator.record_acknowledgement(sent_at + Duration::from_millis(30), sent_at, 118);
+    }
+    assert_eq!(estimator.estimate, PUBLISHED_RATE);
+}
