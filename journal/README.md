@@ -225,7 +225,6 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A link kept what was decided when it opened](link-keeps-opening-terms.md)
 - [Stations with new disks that linked to each other refused later robots](linked-new-disks-refuse-all-robots.md)
 - [A listing cursor survived a rollback, and repeated rows](listing-cursor-survives-rollback.md)
-- [Longer dials delay a fast link with a high loss (open)](long-dials-delay-lossy-pass.md)
 - [An outage of over 16 cycles stopped protecting last copies](long-outage-stops-protecting-last-copies.md)
 - [A pass idled once it had carried its planned volume](long-pass-idles-after-plan.md)
 - [The Python client sent its token for 127.0.0.2 to a proxy](loopback-token-goes-to-proxy.md)
@@ -381,6 +380,10 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [The undo of a revocation never reached a robot whose only peer was revoked](undone-revocation-cuts-off-robot.md)
 - [A lost sole copy raised no alert if its record's head was destroyed](unidentified-loss-raises-no-alert.md)
 - [A pack below the mount point](unmount-during-upload.md)
+- [Longer dials delayed a fast link with a high loss](long-dials-delay-lossy-pass.md)
+- [A link with a high loss stalled after it had opened](lossy-link-stalls-after-opening.md)
+- [A loss at the opening of a link collapsed its rate](lossy-opening-collapses-rate.md)
+- [On the slowest links, the first payload could lose a race against bulk messages](first-payload-waits-behind-bulk-packet.md)
 - [A robot that was never published enrolled itself, and locked out one in service](unpublished-robot-enrols-itself.md)
 - [An unquoted hexadecimal secret was logged in decimal](unquoted-secret-is-logged-in-decimal.md)
 - [A station that had not read its archive passed as whole](unread-archive-passes-as-whole.md)
