@@ -6,7 +6,7 @@ use roaring::{MultiOps, RoaringBitmap};
 use super::Finding;
 use super::permanent::is_disabled;
 use crate::scenario::{FaultKind, Scenario};
-use crate::simulator::Simulation;
+use crate::simulator::{NodeSummary, Simulation};
 
 /// Returns a finding for each node that has not converged. Nodes that a permanent fault disables are left out.
 pub fn list_divergences(scenario: &Scenario, simulation: &Simulation) -> Vec<Finding> {
@@ -39,7 +39,13 @@ pub fn list_divergences(scenario: &Scenario, simulation: &Simulation) -> Vec<Fin
         let is_revoked =
             |node| scenario.faults.iter().any(|fault| (fault.node, fault.kind) == (node, FaultKind::Revoke));
         let is_dead = |station: &NodeId| !is_running(*station) && !is_revoked(*station);
-        let awaits_only_dead = !status.awaited_stations.is_empty() && status.awaited_stations.iter().all(is_dead);
+        // The status does not name a linked station, although that may be unable to read the only copy.
+        let has_only_copy = |station: NodeId| {
+            let NodeSummary { status, intact, .. } = &simulation.nodes[station.index()];
+            status.is_some() && !intact.is_subset(&surviving)
+        };
+        let is_waiting = !status.awaited_stations.is_empty() || scenario.iter_role(Role::Station).any(has_only_copy);
+        let awaits_only_dead = is_waiting && status.awaited_stations.iter().all(is_dead);
         if status.is_catching_up && !awaits_only_dead {
             divergences.push(Finding { rule: "still catching up", example: name.to_owned() });
         }
