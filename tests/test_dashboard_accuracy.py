@@ -324,15 +324,19 @@ def test_a_disk_that_other_files_fill_is_flagged(page: Page, survey: Survey) -> 
     expect(page.locator("#warnings")).to_contain_text("storage is full or nearly full on: north")
 
 
-def test_a_pending_hazard_that_encloses_the_view_colours_it(page: Page, survey: Survey) -> None:
-    survey.put_hole("rover", bytes(20_000_000), radius_m=9000)
-    open_area(page, survey.nodes["north"])
-    expect(page.locator("#map-observations .hazard.pending")).to_have_count(1)
+def is_corner_coloured_by_hazard(page: Page) -> bool:
     view = measure_box(page.locator("#map"))
     corner = FloatRect(x=view["left"] + 20, y=view["bottom"] - 24, width=4, height=4)
     shown = page.screenshot(clip=corner)
     page.locator("#map-observations").evaluate("layer => (layer.style.visibility = 'hidden')")
-    assert page.screenshot(clip=corner) != shown
+    return page.screenshot(clip=corner) != shown
+
+
+def test_a_pending_hazard_that_encloses_the_view_colours_it(page: Page, survey: Survey) -> None:
+    survey.put_hole("rover", bytes(20_000_000), radius_m=9000)
+    open_area(page, survey.nodes["north"])
+    expect(page.locator("#map-observations .hazard.pending")).to_have_count(1)
+    assert is_corner_coloured_by_hazard(page)
 
 
 def test_areas_that_arrive_after_the_manifest_number_are_drawn(page: Page, survey: Survey) -> None:
@@ -363,3 +367,13 @@ def test_a_property_does_not_reverse_the_next(page: Page, survey: Survey) -> Non
         });
     }""")
     assert lefts[0] < lefts[1]
+
+
+def test_a_hazard_far_from_the_areas_is_visible_at_the_highest_zoom(page: Page, survey: Survey) -> None:
+    survey.put_hole(lat=-77.8, lon=166.6, radius_m=9000)
+    open_area(page, survey.nodes["late"])
+    submit_search(page, "-77.8, 166.6")
+    expect(page.locator("#map-observations .hazard")).to_have_count(1)
+    for _ in range(8):
+        page.get_by_label("Zoom in").click()
+    assert is_corner_coloured_by_hazard(page)

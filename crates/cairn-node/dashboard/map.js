@@ -19,6 +19,8 @@ const MAX_LATITUDE = 89.9;
 const DRAG_THRESHOLD_PX = 4;
 /** Pixels per kilometre at which a valley fills the map. */
 const VALLEY_SCALE = 40;
+/** Chromium paints nothing that is over twice this far from the origin of a group. */
+const MAX_OFFSET_PX = 2 ** 24;
 const AGE_CLASSES = [
   { maxAgeS: 3600, label: "under 1 h" },
   { maxAgeS: 21_600, label: "6 h" },
@@ -289,6 +291,15 @@ export class FleetMap {
     return scale / this.#computeStretch(this.#origin.lat - y / KM_PER_DEGREE);
   }
 
+  /**
+   * Returns the highest scale at which a view that is centred on the point can be painted.
+   * @param {number} x
+   * @param {number} y
+   */
+  #computeMaxScale(x, y) {
+    return MAX_OFFSET_PX / Math.hypot(x * this.#computeScaleX(y, 1), y);
+  }
+
   #updateView() {
     if (this.#isFollowingExtent) this.#fitExtent();
     else this.#drawView();
@@ -315,7 +326,7 @@ export class FleetMap {
    */
   #zoomAt(factor, offsetX, offsetY) {
     const { x, y, scale } = this.#view;
-    const newScale = Math.min(Math.max(scale * factor, 0.02), 5000);
+    const newScale = Math.min(Math.max(scale * factor, 0.02), 5000, this.#computeMaxScale(x, y));
     const newY = y + offsetY / scale - offsetY / newScale;
     const newX = x + offsetX / this.#computeScaleX(y, scale) - offsetX / this.#computeScaleX(newY, newScale);
     this.#setView(newX, newY, newScale);
@@ -327,7 +338,7 @@ export class FleetMap {
    * @param {number} scale 0 while the element is hidden.
    */
   #setView(x, y, scale) {
-    [this.#view, this.#isFollowingExtent] = [{ x, y, scale: scale || 1 }, false];
+    [this.#view, this.#isFollowingExtent] = [{ x, y, scale: Math.min(scale || 1, this.#computeMaxScale(x, y)) }, false];
     this.#drawView();
   }
 
