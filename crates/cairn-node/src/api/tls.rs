@@ -1,9 +1,10 @@
 //! The API's certificate: loading it, and warning before it expires.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use jiff::{SignedDuration, Timestamp};
 use rustls_pki_types::pem::PemObject;
 use rustls_pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
@@ -22,11 +23,13 @@ pub struct ApiCertificate {
 
 impl ApiCertificate {
     pub fn load(TlsFiles { certificate, key }: &TlsFiles) -> Result<Self> {
-        let chain: Vec<_> = CertificateDer::pem_file_iter(certificate)
-            .and_then(Iterator::collect)
+        let chain: Vec<_> = read_pem(certificate)
+            .and_then(|pem| Ok(CertificateDer::pem_slice_iter(&pem).collect::<Result<_, _>>()?))
             .with_context(|| format!("cannot read api.tls.certificate {}", certificate.display()))?;
-        let key =
-            PrivateKeyDer::from_pem_file(key).with_context(|| format!("cannot read api.tls.key {}", key.display()))?;
+        ensure!(!chain.is_empty(), "api.tls.certificate {} has no PEM certificate in UTF-8", certificate.display());
+        let key = read_pem(key)
+            .and_then(|pem| Ok(PrivateKeyDer::from_pem_slice(&pem)?))
+            .with_context(|| format!("cannot read api.tls.key {}", key.display()))?;
         let expires_at = chain.iter().filter_map(find_expiry).min();
         #[allow(deprecated, reason = "the project uses ring, which lacks post-quantum key exchange")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
@@ -37,6 +40,12 @@ impl ApiCertificate {
             .context("api.tls.certificate and api.tls.key are not a valid pair")?;
         Ok(Self { acceptor: Arc::new(config).into(), expires_at })
     }
+}
+
+/// The PEM parser would skip a first section that follows a byte order mark.
+fn read_pem(path: &Path) -> Result<Vec<u8>> {
+    let bytes = std::fs::read(path)?;
+    Ok(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).to_vec())
 }
 
 /// `webpki` gives the time only in the error of a verification after it.

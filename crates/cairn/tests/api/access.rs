@@ -83,6 +83,16 @@ async fn a_watch_ends_when_its_client_closes_its_tls_connection() {
 }
 
 #[test]
+fn a_certificate_and_a_key_may_have_a_byte_order_mark() {
+    let (directory, own) =
+        (tempfile::tempdir().unwrap(), rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap());
+    let files = TlsFiles { certificate: directory.path().join("api.crt"), key: directory.path().join("api.key") };
+    std::fs::write(&files.certificate, format!("\u{feff}{}", own.cert.pem())).unwrap();
+    std::fs::write(&files.key, format!("\u{feff}{}", own.signing_key.serialize_pem())).unwrap();
+    assert!(ApiCertificate::load(&files).unwrap().expires_at.is_some());
+}
+
+#[test]
 fn a_certificate_warns_three_weeks_before_it_expires() {
     let (directory, key) = (tempfile::tempdir().unwrap(), rcgen::KeyPair::generate().unwrap());
     let files = TlsFiles { certificate: directory.path().join("api.crt"), key: directory.path().join("api.key") };
