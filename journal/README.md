@@ -118,6 +118,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A carrier did not upload a handover on a link that was already open](carrier-leaves-open-uplink-idle.md)
 - [A restarted station never compared through robots or a restarting satellite](carriers-drop-summaries.md)
 - [A station stayed `catching_up`, and named nobody](catching-up-names-nobody.md)
+- [A certificate with a byte order mark was called a wrong pair](certificate-with-byte-order-mark.md)
 - [The checker demanded what no node could have done](checker-judges-in-hindsight.md)
 - [One condition for a claim of completeness](claim-condition.md)
 - [Claims that travelled ahead of their manifest](claims-ahead-of-manifest.md)
@@ -146,6 +147,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [The dashboard omitted hazards without a word](dashboard-ignores-truncation.md)
 - [An open dashboard kept a part of the new areas for good](dashboard-keeps-old-areas.md)
 - [Parts of the dashboard outlived their answer](dashboard-keeps-old-shapes.md)
+- [Hazards far from the survey vanished at the highest zoom](dashboard-loses-distant-hazards.md)
 - [Discs were too narrow far from the survey's mean latitude](dashboard-narrow-discs.md)
 - ["Next pass" on a satellite or robot ignored other contacts](dashboard-next-pass.md)
 - [The dashboard misstated missing bytes and a coming plan](dashboard-overstates.md)
