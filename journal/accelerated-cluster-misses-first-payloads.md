@@ -22,4 +22,8 @@ The first two rows differ only in the host. In the second, downloads on passes a
 
 **Not fixed.** The five late ones were downloads at 0.3 to 0.55 of the rate, and were not traced. The host cannot be ruled out, since 228 ms are 2.7 s at this speed. Nor can a lost packet of the handshake, which costs up to 6.6 s.
 
-**Test.** `payloads_flow_both_ways_within_20_seconds_of_a_crowded_pass`, in `cairn/tests/cluster/crowd.rs`, keeps the promise tested at real speed and size. No test shows the five late ones.
+A developer, a model, then found one deterministic cause on such a link, with daemons in one process: 34 kbit/s published, and a quarter of that real. The opening demand holds only part of a large intent.
+If the satellite has nothing in that part, it needs the whole demand, of about 7 KB, which shares the uplink with an upload. It ranked the download after 22 s, and the payload arrived after 26.8 s; with captures elsewhere, after 12.6 s.
+Whether the five had this cause is unknown. Sending the first demand ahead of uploads has not been tried, and would delay the first upload by as much.
+
+**Test.** `payloads_flow_both_ways_within_20_seconds_of_a_crowded_pass`, in `cairn/tests/cluster/crowd.rs`, keeps the promise tested at real speed and size. `download_starts_beside_an_upload_on_a_link_at_a_quarter_of_34_kbps`, in `cairn-testbed/tests/links/dialing.rs`, is expected to fail.

@@ -238,3 +238,26 @@ async fn abandoned_dials_do_not_jam_a_slow_link_for_good() {
     network.emulator.override_link(SATELLITE, ROBOT, |link| link.rate_factor = 4800.0 / 2e6);
     wait_for_payload(&satellite, id).await;
 }
+
+/// A known issue. An accelerated cluster scales this link down from 2 Mbit/s, and its control messages keep their sizes. The
+/// captures of `source` lie outside the part of the valley that the opening demand has, so the satellite needs the whole demand.
+#[tokio::test]
+#[should_panic(expected = "no download within 20 s")]
+async fn download_starts_beside_an_upload_on_a_link_at_a_quarter_of_34_kbps() {
+    let (nodes, source) = ([&NODES[..], &NODES[..1]].concat(), NodeId(5));
+    let pass =
+        Contact { rate_ab_bps: 34_000, rate_ba_bps: 34_000, loss: 0.02, ..build_contact(ROBOT, SATELLITE, 8..DAY_S) };
+    let mut network = Network::create(&nodes, &[pass, build_contact(source, SATELLITE, 0..DAY_S)], 1.0);
+    for (sender, receiver) in [(ROBOT, SATELLITE), (SATELLITE, ROBOT)] {
+        network.emulator.override_link(sender, receiver, |link| (link.rate_factor, link.loss) = (0.25, Some(0.0)));
+    }
+    let [robot, other_robot, _satellite] = [ROBOT, source, SATELLITE].map(|node| network.start_node(node));
+    put_observation(robot.handle(), 1, 30_000).await.unwrap();
+    for seed in 0..5 {
+        put_observation(other_robot.handle(), seed, 10_000).await.unwrap();
+    }
+    declare_intent(robot.handle()).await;
+    network.start_clock(&[]);
+    let delay_s = wait_for_event(&network, ROBOT, 0.0, NodeEvent::FirstPayloadReceived { peer: SATELLITE }).await - 8.0;
+    assert!(delay_s < 20.0, "no download within 20 s: delay_s {delay_s}");
+}
