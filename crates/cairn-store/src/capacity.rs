@@ -35,6 +35,8 @@ pub struct CapacityMeter {
     unwritten_bytes: AtomicU64,
     /// Damaged records that remain in the segments.
     retained_bytes: AtomicU64,
+    /// The footprint of the records that count as used, and are [already freed](crate::early_eviction).
+    early_freed_bytes: AtomicU64,
     packed_count: AtomicU64,
     packed_bytes: AtomicU64,
     packed_index_bytes: AtomicU64,
@@ -55,6 +57,7 @@ impl CapacityMeter {
             margin_bytes: 4 * config.get_reserve_share_bytes(),
             unwritten_bytes: AtomicU64::new(0),
             retained_bytes: AtomicU64::new(0),
+            early_freed_bytes: AtomicU64::new(0),
             packed_count: AtomicU64::new(0),
             packed_bytes: AtomicU64::new(0),
             packed_index_bytes: AtomicU64::new(0),
@@ -102,6 +105,14 @@ impl CapacityMeter {
         self.retained_bytes.load(Ordering::Relaxed)
     }
 
+    pub fn add_early_freed_bytes(&self, bytes: u64) {
+        self.early_freed_bytes.fetch_add(bytes, Ordering::Relaxed);
+    }
+
+    pub fn clear_early_freed_bytes(&self) {
+        self.early_freed_bytes.store(0, Ordering::Relaxed);
+    }
+
     /// `used_bytes` excludes the write that failed.
     pub fn record_failed_write(&self, used_bytes: u64) {
         *self.failed_write.lock() = Some((Instant::now(), used_bytes));
@@ -115,6 +126,7 @@ impl CapacityMeter {
     /// Returns the footprint at which the file system would have `margin_bytes` left.
     fn measure_file_system_limit(&self, directory: &Directory, used_bytes: u64, margin_bytes: u64) -> u64 {
         let claimed_bytes = directory.refill_reserved_space() + self.unwritten_bytes.load(Ordering::Relaxed);
+        let used_bytes = used_bytes.saturating_sub(self.early_freed_bytes.load(Ordering::Relaxed));
         let Some(space) = measure_file_system(&directory.path) else { return u64::MAX };
         used_bytes.saturating_add(space.available_bytes).saturating_sub(claimed_bytes + margin_bytes)
     }

@@ -12,8 +12,9 @@ use cairn_model::storage::{StorageClass, get_allocated_bytes};
 use prost::Message as _;
 
 use crate::change::{Change, Effect, Group, Outcome};
+use crate::early_eviction::free_records;
 use crate::error::{Result, StoreError};
-use crate::index::read::UNMARKED_ENTRY_KEY;
+use crate::index::read::{UNMARKED_ENTRY_KEY, read_alias_set};
 use crate::index::row::{find_row, is_current_row};
 use crate::index::summaries::{WINDOW_ARRIVAL_COUNT, summarize_window};
 use crate::index::write::{Durability, Index};
@@ -121,16 +122,22 @@ impl Committer {
                 .any(|change| matches!(change, Change::Write(write) if write.class == StorageClass::Custody));
         let durability = if is_recoverable && !adds_sole_copy { Durability::Recoverable } else { Durability::Synced };
         let mut was_disk_full = false;
-        let result = volume.directory.retry_with_reserved_space(|is_disk_full| {
-            was_disk_full = is_disk_full;
-            match self.commit_changes(changes, durability, &sync_result) {
-                // The second attempt refuses the writes, and commits the other changes.
-                Err(_) if matches!(sync_result.get(), Some(Err(_))) => {
-                    self.commit_changes(changes, durability, &sync_result)
+        let mut commit = |committer: &mut Self| {
+            volume.directory.retry_with_reserved_space(|is_disk_full| {
+                was_disk_full |= is_disk_full;
+                match committer.commit_changes(changes, durability, &sync_result) {
+                    // The second attempt refuses the writes, and commits the other changes.
+                    Err(_) if matches!(sync_result.get(), Some(Err(_))) => {
+                        committer.commit_changes(changes, durability, &sync_result)
+                    }
+                    result => result,
                 }
-                result => result,
-            }
-        });
+            })
+        };
+        let mut result = commit(self);
+        if result.as_ref().is_err_and(StoreError::is_storage_full) && self.free_deleted_cache(changes)? {
+            result = commit(self);
+        }
         if was_disk_full && let Err(error) = volume.directory.retry_with_reserved_space(|_| self.index.restart_log()) {
             tracing::warn!(%error, "cannot checkpoint the index on a full disk");
         }
@@ -147,11 +154,36 @@ impl Committer {
         let apply_effects = || effects.into_iter().for_each(|effect| self.apply_effect(effect));
         if frees_records {
             volume.run_deletions(apply_effects);
+            // The state machine repeats all its deletions in one transaction.
+            volume.capacity.clear_early_freed_bytes();
         } else {
             apply_effects();
         }
         self.undecided.clear();
         Ok(results)
+    }
+
+    /// Frees the records that `changes` delete, and that the committed index has as cache. Returns whether it freed any.
+    fn free_deleted_cache(&self, changes: &[Change]) -> Result<bool> {
+        let (volume, connection) = (&self.volume, &self.index.connection);
+        if volume.directory.profile.is_archive {
+            return Ok(false);
+        }
+        let (mut deleted, mut kept) = (AliasSet::new(), read_alias_set(connection, "custody")?);
+        for change in changes {
+            if let Change::Transaction(transaction) = change {
+                deleted.insert_all(&transaction.deletions);
+                kept.insert_all(&transaction.to_custody);
+            }
+        }
+        let mut locations = Vec::new();
+        // A reception of the same alias may return it to custody.
+        for alias in deleted.difference(&kept).iter().filter(|alias| volume.find_extent(*alias).is_none()) {
+            locations.extend(find_row(connection, alias)?.filter(|row| row.is_whole()).map(|row| row.location));
+        }
+        let freed_bytes = free_records(&volume.directory.path, &volume.records, &locations, u64::MAX)?;
+        volume.capacity.add_early_freed_bytes(freed_bytes);
+        Ok(freed_bytes > 0)
     }
 
     /// Records the bounds of the committed index. It precedes the commit's `effects`, which may free records.

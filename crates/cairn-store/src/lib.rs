@@ -17,6 +17,7 @@ mod chunking;
 mod committer;
 mod config;
 mod directory;
+mod early_eviction;
 mod error;
 mod extraction;
 mod header_batch;

@@ -37,6 +37,7 @@ use self::triage::{Finding, Triage};
 use crate::committer::Committer;
 use crate::config::StoreConfig;
 use crate::directory::{Directory, is_nearly_full, read_generation, read_record_footprint_bytes};
+use crate::early_eviction::{forget_freed_records, has_freed_records, make_room_for_start};
 use crate::error::{Result, StoreError};
 use crate::index::INDEX_FILE;
 use crate::index::consistency::{check_consistency, check_structure};
@@ -99,7 +100,7 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
         }
         result => result?,
     };
-    let first_result = directory.retry_with_reserved_space(|is_disk_full| {
+    let open_index = |index_file: &mut IndexFile, is_disk_full| {
         if is_forced {
             return Err(StoreError::from_index_damage("the operator asked for a rebuild"));
         }
@@ -110,11 +111,25 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
         if index_file.is_empty()? && was_opened {
             return Err(StoreError::from_index_damage("it is missing"));
         }
-        let has_evicted = upgrade_index(config, &directory, &records, &index_file, is_disk_full)?;
+        upgrade_index(config, &directory, &records, index_file, is_disk_full)?;
         directory.write_identity()?;
         index_file.add_checksums()?;
-        Recovery::new(config, &directory, &records, &index_file)?.recover_index(thoroughness, has_evicted)
-    });
+        Recovery::new(config, &directory, &records, index_file)?.recover_index(thoroughness)
+    };
+    let first_result = loop {
+        let result = directory.retry_with_reserved_space(|is_disk_full| open_index(&mut index_file, is_disk_full));
+        if !result.as_ref().is_err_and(StoreError::is_storage_full) {
+            break result;
+        }
+        match make_room_for_start(config, &records, &index_file) {
+            Ok(true) => {}
+            Ok(false) => break result,
+            Err(error) => {
+                tracing::warn!(%error, "cannot free cache for the start");
+                break result;
+            }
+        }
+    };
     if let Err(error @ StoreError::IndexUnreadable(_)) = &first_result {
         check_read_timeout(&config.directory, is_forced, error)?;
     }
@@ -155,6 +170,7 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
     let committer = Committer { index, volume, partials: partial_extents, undecided, pending_removals, unmarked };
     committer.write_generation(&[], true);
     finish_rebuild(&config.directory)?;
+    forget_freed_records(&config.directory)?;
     committer.volume.directory.refill_reserved_space();
     Ok(RecoveredStore { committer, index_file, state, rebuild_cause, missing_count })
 }
@@ -203,8 +219,8 @@ impl<'a> Recovery<'a> {
         })
     }
 
-    /// `has_evicted`: an upgrade has freed records whose rows remain.
-    fn recover_index(mut self, thoroughness: Thoroughness, has_evicted: bool) -> Result<Recovered> {
+    fn recover_index(mut self, thoroughness: Thoroughness) -> Result<Recovered> {
+        let has_evicted = has_freed_records(&self.config.directory)?;
         let is_repair = thoroughness != Thoroughness::Start;
         let min_generation = read_generation(&self.config.directory);
         self.check_index(min_generation.unwrap_or(0), is_repair)?;
@@ -214,6 +230,7 @@ impl<'a> Recovery<'a> {
         let (records, has_sole_copies) = (self.records, self.directory.profile.has_sole_copies);
         self.index.advance_generation_to_clock();
         // This commit also syncs any that a killed process left in the page cache, before space is freed on its word.
+        let mut evicted_count = 0;
         let unreadable = self.index.commit_change(Durability::Synced, |change| {
             change.start_epoch()?;
             let mut unreadable = BTreeMap::new();
@@ -223,11 +240,12 @@ impl<'a> Recovery<'a> {
                     unreadable.insert(row.location.alias, row.id_prefix);
                 } else {
                     remove_missing_row(change, records, missing, is_in_custody, has_sole_copies)?;
+                    evicted_count += usize::from(has_evicted && !is_in_custody && !is_unreadable);
                 }
             }
             Ok(unreadable)
         })?;
-        let missing_count = missing_rows.len() - unreadable.len();
+        let missing_count = missing_rows.len() - unreadable.len() - evicted_count;
         if missing_count > 0 {
             tracing::error!(payload_count = missing_count, "the segments lack records that the index listed");
         }

@@ -9,7 +9,8 @@ use std::path::Path;
 use rusqlite::Connection;
 
 use crate::config::StoreConfig;
-use crate::directory::{Directory, measure_file_system, read_generation};
+use crate::directory::{Directory, measure_file_system};
+use crate::early_eviction::{free_records, list_cached_records};
 use crate::error::{Result, StoreError};
 use crate::index::INDEX_FILE;
 use crate::index::file::IndexFile;
@@ -17,7 +18,6 @@ use crate::index::migrations::{migrate_schema, needs_upgrade};
 use crate::index::page_checksum::PAGE_BYTES;
 use crate::index::read::read_alias_set;
 use crate::index::row::visit_rows;
-use crate::payload_store::PayloadStore;
 use crate::record::{Location, Records};
 use crate::recovery::{Salvage, finish_rebuild};
 
@@ -62,22 +62,21 @@ pub fn sum_payload_bytes(locations: &[Location]) -> u64 {
 }
 
 /// Does nothing to a new or current index. With `may_evict`, it first frees cached records if that gives enough room.
-/// Returns whether it has; the caller then removes their rows.
 pub fn upgrade_index(
     config: &StoreConfig,
     directory: &Directory,
     records: &Records,
     file: &IndexFile,
     may_evict: bool,
-) -> Result<bool> {
+) -> Result<()> {
     if file.is_empty()? {
-        return Ok(false);
+        return Ok(());
     }
     let connection = file.open_writer()?;
     // Closing would delete the log, whose blocks a start on a full disk reuses.
     connection.set_db_config(rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     if !needs_upgrade(&connection, config)? {
-        return Ok(false);
+        return Ok(());
     }
     connection.set_db_config(rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false)?;
     let cache_kib = config.index_cache_bytes >> 10;
@@ -113,7 +112,7 @@ pub fn upgrade_index(
             );
             Err(io::Error::new(io::ErrorKind::StorageFull, cause).into())
         }
-        result => result.map(|()| has_evicted),
+        result => result,
     }
 }
 
@@ -160,23 +159,7 @@ fn migrate_without_log(
 
 /// Frees cached records of at least `missing_bytes`, or none if there are too few. Returns whether it freed them.
 fn evict_cache(connection: &Connection, config: &StoreConfig, records: &Records, missing_bytes: u64) -> Result<bool> {
-    let generation: i64 = connection.query_row("SELECT generation FROM state", [], |row| row.get(0))?;
-    if Some(generation) < read_generation(&config.directory) {
-        return Err(StoreError::from_index_damage("it lacks commits, so its storage classes may be outdated"));
-    }
-    let locations = list_evictable_records(connection, config)?;
-    if sum_payload_bytes(&locations) < missing_bytes {
-        return Ok(false);
-    }
-    let mut freed_bytes = 0;
-    // The head proves that the addresses still belong to this record.
-    for location in locations.iter().filter(|location| records.read_head(location).is_ok()) {
-        records.segments.punch_hole(records.get_range(location))?;
-        freed_bytes += u64::from(location.size_bytes);
-        if freed_bytes >= missing_bytes {
-            break;
-        }
-    }
-    records.segments.sync_changes()?;
-    Ok(true)
+    let locations = list_cached_records(connection, config)?;
+    Ok(sum_payload_bytes(&locations) >= missing_bytes
+        && free_records(&config.directory, records, &locations, missing_bytes)? > 0)
 }

@@ -4,6 +4,7 @@ mod absent_files;
 mod area_scans;
 mod crashes;
 mod damage;
+mod early_eviction;
 mod header_table;
 mod index_views;
 mod ownership;

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
@@ -133,16 +134,28 @@ async fn an_upgrade_changes_nothing_until_it_can_finish() {
 
 #[tokio::test]
 async fn an_upgrade_evicts_cache_to_make_room() {
+    check_start_evicts_cache(48 << 10, false, 1..8).await;
+}
+
+#[tokio::test]
+async fn a_start_evicts_cache_on_a_disk_without_any_free_block() {
+    for is_upgraded in [false, true] {
+        check_start_evicts_cache(0, is_upgraded, 0..8).await;
+    }
+}
+
+async fn check_start_evicts_cache(ballast_bytes: u64, is_upgraded: bool, expected_counts: Range<u64>) {
     let directory = tempfile::tempdir().unwrap();
     let bundle = copy_released_bundle("other", directory.path());
     // Its two large payloads become cache.
     let index = rusqlite::Connection::open(bundle.join("data/index.sqlite")).unwrap();
     index.execute("UPDATE alias_words SET custody = 0", []).unwrap();
     drop(index);
+    assert!(!is_upgraded || run_on_bundle("repair", &bundle, &[]).0);
     let Some(disk) = SmallDisk::mount_bundle(bundle) else { return };
     let ballast =
         File::options().write(true).open(Path::new(&disk.get_filler_path()).with_file_name("ballast")).unwrap();
-    ballast.set_len(48 << 10).and_then(|()| ballast.sync_all()).unwrap();
+    ballast.set_len(ballast_bytes).and_then(|()| ballast.sync_all()).unwrap();
     disk.fill_disk();
     let node = disk.start_node();
     let client = node.build_client();
@@ -150,7 +163,7 @@ async fn an_upgrade_evicts_cache_to_make_room() {
     for feature in client.query_area(&query).await.unwrap().features {
         client.get_payload(&feature.properties.header).await.unwrap();
     }
-    assert!((1..8).contains(&client.get_status().await.unwrap().observation_count));
+    assert!(expected_counts.contains(&client.get_status().await.unwrap().observation_count));
 }
 
 #[tokio::test]
@@ -257,4 +270,21 @@ async fn check_start_with_backlog(put_count: u32, free_bytes: u64) -> bool {
     assert!(status.backlog.count >= put_count.into() && status.lost.is_empty(), "{status:?}");
     assert!(output.status.success(), "the full robot of the first release did not start");
     true
+}
+
+/// A program that keeps writing takes the reserved space as soon as a commit releases it.
+#[test]
+#[should_panic(expected = "the station did not start without its reserved space")]
+fn a_station_starts_on_a_full_disk_after_another_program_has_taken_its_reserved_space() {
+    let directory = tempfile::tempdir().unwrap();
+    let bundle = copy_released_bundle("north", directory.path());
+    assert!(run_on_bundle("repair", &bundle, &[]).0);
+    let disk = SmallDisk::mount_bundle(bundle)
+        .expect("skipped, but with a mount the station did not start without its reserved space");
+    File::create(Path::new(&disk.get_filler_path()).with_file_name("ballast")).unwrap();
+    disk.fill_disk();
+    let mut command = disk.build_command();
+    let output =
+        command.args(["node", "--exit-on-stdin-close"]).arg(&disk.bundle).stdin(Stdio::null()).output().unwrap();
+    assert!(output.status.success(), "the station did not start without its reserved space");
 }

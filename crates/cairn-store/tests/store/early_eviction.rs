@@ -1,0 +1,79 @@
+//! A disk without room for any commit: cached records are freed before their rows are deleted.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use cairn_model::storage::Transaction;
+use cairn_store::{DurableStep, Store};
+
+use crate::support::*;
+
+/// Sample 0 is cache, and too small for a start's sample of heads. Sample 1 is custody.
+fn create_disk() -> (Disk, [Sample; 2]) {
+    let (disk, samples) = (Disk::new(ROBOT), [Sample::new(0, 1000), Sample::new(1, 4 << 20)]);
+    let store = disk.open_store();
+    receive_sample(&store, &samples[0]).unwrap();
+    put_sample(&store, &samples[1]).unwrap();
+    drop(store);
+    (disk, samples)
+}
+
+/// Returns the number of holes that must be punched before a commit succeeds. It starts at 0.
+fn inject_full_disk(disk: &mut Disk) -> Arc<AtomicUsize> {
+    let hole_count = Arc::new(AtomicUsize::new(0));
+    let remaining = hole_count.clone();
+    disk.config.fault_injector = Arc::new(move |step| {
+        let count = remaining.load(Ordering::SeqCst);
+        match step {
+            DurableStep::PunchHole => remaining.store(count.saturating_sub(1), Ordering::SeqCst),
+            DurableStep::CommitIndex { .. } if count > 0 => return Err(ErrorKind::StorageFull.into()),
+            _ => {}
+        }
+        Ok(())
+    });
+    hole_count
+}
+
+fn check_only_custody_is_held(disk: &Disk, custody: &Sample) {
+    let (store, state) = disk.restore_store();
+    assert_eq!((state.held, state.lost, store.get_missing_record_count()), (create_set([1]), vec![], 0));
+    check_sample(&store, custody).unwrap();
+}
+
+#[test]
+fn a_deletion_frees_the_room_for_its_own_commit() {
+    let (mut disk, [_, custody]) = create_disk();
+    let hole_count = inject_full_disk(&mut disk);
+    let store = disk.open_store();
+    hole_count.store(1, Ordering::SeqCst);
+    delete_aliases(&store, create_set([0])).unwrap();
+    drop(store);
+    check_only_custody_is_held(&disk, &custody);
+}
+
+#[test]
+fn a_failed_commit_frees_no_custody_and_a_start_lists_no_freed_record() {
+    let (mut disk, [_, custody]) = create_disk();
+    let hole_count = inject_full_disk(&mut disk);
+    let store = disk.open_store();
+    hole_count.store(100, Ordering::SeqCst);
+    let transaction =
+        Transaction { to_cache: create_set([1]), deletions: create_set([0, 1]), ..Transaction::default() };
+    assert!(commit_transaction(&store, transaction).unwrap_err().is_storage_full());
+    drop(store);
+    assert_eq!(hole_count.swap(0, Ordering::SeqCst), 99);
+    check_only_custody_is_held(&disk, &custody);
+}
+
+#[test]
+fn a_start_frees_cache_for_its_commits_and_no_custody() {
+    for required_hole_count in [1, 2] {
+        let (mut disk, [_, custody]) = create_disk();
+        let hole_count = inject_full_disk(&mut disk);
+        hole_count.store(required_hole_count, Ordering::SeqCst);
+        assert_eq!(Store::open(&disk.config).is_ok(), required_hole_count == 1);
+        hole_count.store(0, Ordering::SeqCst);
+        check_only_custody_is_held(&disk, &custody);
+    }
+}
