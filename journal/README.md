@@ -410,3 +410,5 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Two nodes with a working path never linked](working-path-never-links.md)
 - [A write error inside a payload was ignored](write-error-inside-payload.md)
 - [A zeroed segment went unreported when the index was lost too](zeroed-segment-without-index.md)
+- [After a runaway writer, a robot with cache committed nothing and did not start](runaway-writer-stops-commits.md)
+- [An upgrade that evicted cache and was killed listed payloads that were gone](killed-upgrade-lists-evicted-payloads.md)
