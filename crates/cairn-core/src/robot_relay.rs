@@ -59,10 +59,12 @@ const MAX_AGE_CYCLES: i64 = 24;
 /// A robot lists at most this many observations at once, the newest.
 const MAX_LISTED_COUNT: usize = 16_384;
 
-/// Robots carry the fleet's receipts while those take at most this share of a pass.
+/// Unless a station awaits them, robots carry the fleet's receipts only while those take at most this share of a pass.
 const MAX_RECEIPT_SHARE: f64 = 0.01;
 /// The same for relay bookings, of which a pass brings only the few that are new.
 const MAX_BOOKING_SHARE: f64 = 0.25;
+/// Awaited receipts may take this fraction of what a download budget has left for payloads, on each link.
+const RECEIPT_BUDGET_DIVISOR: u64 = 4;
 /// Set in the subject of a booking for stations, so that it does not replace the booking of the same pass for robots.
 pub const RELAY_SUBJECT_BIT: u64 = 1 << 48;
 
@@ -71,6 +73,8 @@ pub const RELAY_SUBJECT_BIT: u64 = 1 << 48;
 pub struct Targets {
     pub stations: BTreeSet<NodeId>,
     has_running_station: bool,
+    /// See [`RelayRequest::needs_receipts`].
+    needs_receipts: bool,
     pub window: RelayWindow,
 }
 
@@ -82,6 +86,7 @@ pub fn collect_targets(context: &Context, records: &RecordTable) -> Targets {
             let nodes = request.stations.into_iter().filter_map(|id| u16::try_from(id).ok()).map(NodeId);
             targets.stations.extend(nodes.filter(|node| context.fleet().get_role(*node) == Some(Role::Station)));
             targets.has_running_station |= !request.running_stations.is_empty();
+            targets.needs_receipts |= request.needs_receipts;
             let [lag_cycles, mut max_lag_cycles] =
                 [request.lag_epochs, request.max_lag_epochs].map(|epochs| epochs as f32 / EPOCHS_PER_CYCLE as f32);
             if request.has_excess_backlog {
@@ -104,6 +109,17 @@ fn list_all_within<'a>(records: impl Iterator<Item = &'a Record>, mut max_bytes:
         (max_bytes >= 0.0).then(|| to_version(record))
     };
     records.map(to_entry).collect()
+}
+
+/// Returns the versions of the stations' health records to announce on `link`. A station always gets them: one that
+/// presumes all its targets down may invite no robot, and must still hear that one is running.
+fn list_health(records: &RecordTable, link: &Link, takes_records: bool) -> Vec<RecordVersion> {
+    if !takes_records && link.peer_role() != Role::Station {
+        return Vec::new();
+    }
+    let stations = records.iter_kind(RecordKind::INCARNATIONS).map(|record| record.key.author);
+    let health = stations.filter_map(|station| records.get_singleton(RecordKind::HEALTH, station));
+    health.map(|received| to_version(&received.record)).collect()
 }
 
 /// Withdraws the unoffered relays of `aliases` from `link`.
@@ -166,7 +182,7 @@ impl HubView {
             requested: listed.difference(&self.replicated).difference(held).to_encoded(),
             replicated: listed.intersection(&self.replicated).to_encoded(),
             precedes_prefetch: self.has_running_target,
-            takes_records: false,
+            ..RelayNeed::default()
         }
     }
 
@@ -231,6 +247,14 @@ struct LinkState {
     precedes_prefetch: bool,
     /// Whether the peer has stated [`RelayNeed::takes_records`].
     takes_records: bool,
+    /// Whether the receipts have exceeded [`MAX_RECEIPT_SHARE`]. They will not become fewer during this pass.
+    has_excess_receipts: bool,
+    /// At the last review: whether a station awaited receipts, and the peer took some.
+    needs_receipts: bool,
+    /// What remains of the peer's [`RelayNeed::max_receipt_bytes`].
+    max_receipt_bytes: u64,
+    /// What this robot's download budget allows for payloads on this link. `None` without a limit.
+    allowance_bytes: Option<u64>,
     /// What this robot held at its last list. `None` before the first.
     reviewed: Option<AliasSet>,
     list_timer: Timer,
@@ -291,6 +315,7 @@ impl RobotRelay {
         let state = self.links.entry(peer).or_default();
         state.precedes_prefetch = need.precedes_prefetch;
         state.takes_records |= need.takes_records;
+        state.max_receipt_bytes = need.max_receipt_bytes;
         if context.fleet().get_role(peer) == Some(Role::Robot) {
             // The statement precedes each full list.
             state.peer_copies = None;
@@ -342,6 +367,11 @@ impl RobotRelay {
         }
     }
 
+    /// See [`LinkState::allowance_bytes`].
+    pub fn set_allowance(&mut self, peer: NodeId, allowance_bytes: Option<u64>) {
+        self.links.entry(peer).or_default().allowance_bytes = allowance_bytes;
+    }
+
     pub fn remove_link(&mut self, peer: NodeId) {
         self.links.remove(&peer);
     }
@@ -359,21 +389,32 @@ impl RobotRelay {
     /// them cycles before a satellite does, so that others stop relaying what has arrived or is on its way. They may also
     /// be the only route on which two stations can compare state.
     pub fn list_relayed_records(&mut self, records: &RecordTable, link: &Link) -> Vec<RecordVersion> {
-        let stations = records.iter_kind(RecordKind::INCARNATIONS).map(|record| record.key.author);
-        let health = stations.filter_map(|station| Some(&records.get_singleton(RecordKind::HEALTH, station)?.record));
-        let Some(state) = self.links.get_mut(&link.peer()).filter(|state| state.takes_records) else {
-            // A station that presumes all its targets down may invite no robot, and must still hear that one is running.
-            return health.filter(|_| link.peer_role() == Role::Station).map(to_version).collect();
-        };
+        let Some(state) = self.links.get_mut(&link.peer()) else { return list_health(records, link, false) };
         let pass_bytes = link.budget().get_planning_bytes(link.opened_at()) as f64;
-        let receipts = list_all_within(records.iter_kind(RecordKind::RECEIPT), MAX_RECEIPT_SHARE * pass_bytes);
-        // They will not become fewer during this pass.
-        state.takes_records = receipts.is_some();
-        // A summary tells its reader that the author's receipts have preceded it.
-        let summaries = records.iter_kind(RecordKind::ARCHIVE).filter(|_| receipts.is_some());
-        let mut entries: Vec<_> = summaries.chain(health).map(to_version).collect();
-        let bookings = records.iter_subjects(RecordKind::BOOKING, RELAY_SUBJECT_BIT..=2 * RELAY_SUBJECT_BIT - 1);
-        entries.extend(receipts.into_iter().chain(list_all_within(bookings, MAX_BOOKING_SHARE * pass_bytes)).flatten());
+        let iter_receipts = || records.iter_kind(RecordKind::RECEIPT);
+        let mut receipts = None;
+        if state.takes_records && !state.has_excess_receipts {
+            receipts = list_all_within(iter_receipts(), MAX_RECEIPT_SHARE * pass_bytes);
+            state.has_excess_receipts = receipts.is_none();
+        }
+        if receipts.is_none() && state.needs_receipts {
+            // A short pass brings a part of them, and the next one resumes. The summaries follow the last.
+            let size_bytes: usize = iter_receipts().map(|record| record.as_bytes().len()).sum();
+            let remaining_bytes = state.max_receipt_bytes.checked_sub(size_bytes as u64);
+            state.max_receipt_bytes = remaining_bytes.unwrap_or(0);
+            if state.takes_records || remaining_bytes.is_some() {
+                receipts = Some(iter_receipts().map(to_version).collect());
+            }
+        }
+        let mut entries = list_health(records, link, state.takes_records || receipts.is_some());
+        if let Some(receipts) = receipts {
+            // A summary tells its reader that the author's receipts have preceded it.
+            entries.extend(receipts.into_iter().chain(records.iter_kind(RecordKind::ARCHIVE).map(to_version)));
+        }
+        if state.takes_records {
+            let bookings = records.iter_subjects(RecordKind::BOOKING, RELAY_SUBJECT_BIT..=2 * RELAY_SUBJECT_BIT - 1);
+            entries.extend(list_all_within(bookings, MAX_BOOKING_SHARE * pass_bytes).unwrap_or_default());
+        }
         entries
     }
 
@@ -468,8 +509,14 @@ impl RobotRelay {
         }
         // A list from the peer restarts the timer, and nothing else changes a hub's answer sooner than its view.
         let period_ms = self.view.as_ref().map_or(MIN_REVIEW_PERIOD_MS, |view| view.review_period_ms);
-        if !self.links.entry(link.peer()).or_default().timer.poll(context.now, period_ms) {
+        let state = self.links.entry(link.peer()).or_default();
+        if !state.timer.poll(context.now, period_ms) {
             return None;
+        }
+        let needs_receipts =
+            (state.takes_records || state.max_receipt_bytes > 0) && collect_targets(context, records).needs_receipts;
+        if !std::mem::replace(&mut state.needs_receipts, needs_receipts) && needs_receipts {
+            link.exchange_mut().request_announcement();
         }
         self.offers.remove_expired(context);
         let unsent = match context.role {
@@ -538,8 +585,12 @@ impl RobotRelay {
             }
             let previous = state.reviewed.replace(inventory.held().clone());
             if previous.is_none() {
-                let takes_records = context.config.download_budget.bytes_per_day.is_none();
-                let need = RelayNeed { precedes_prefetch: true, takes_records, ..RelayNeed::default() };
+                let need = RelayNeed {
+                    precedes_prefetch: true,
+                    takes_records: state.allowance_bytes.is_none(),
+                    max_receipt_bytes: state.allowance_bytes.unwrap_or(0) / RECEIPT_BUDGET_DIVISOR,
+                    ..RelayNeed::default()
+                };
                 link.send_urgent(Message::RelayNeed(need));
             }
             let gained = inventory.held().difference(previous.as_ref().unwrap_or(&AliasSet::new()));

@@ -213,7 +213,10 @@ impl Services {
             Storage::Urgent => self.persistence.write_entry(key),
             Storage::Deferred => self.persistence.write_entry_later(key),
             Storage::DeferredOn(role) if roles.contains(&Some(role)) => self.persistence.write_entry_later(key),
-            Storage::DeferredOn(_) | Storage::Volatile => {}
+            Storage::DeferredOnCarriers if self.context.role != Role::Station => {
+                self.persistence.write_entry_later(key)
+            }
+            Storage::DeferredOn(_) | Storage::DeferredOnCarriers | Storage::Volatile => {}
         }
         forward_record(&self.context, &mut self.links, record, sender);
         self.insert_record(record, sender.map(|sender| self.links[sender].peer_role()));

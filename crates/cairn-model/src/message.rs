@@ -322,6 +322,10 @@ pub struct RelayNeed {
     /// Asks for all receipts and relay bookings on the rest of this link. A robot with a download budget does not.
     #[prost(bool, tag = "5")]
     pub takes_records: bool,
+    /// A robot with a download budget takes this many bytes of receipts on the rest of this link, but only while a
+    /// relay request has `needs_receipts`.
+    #[prost(uint64, tag = "6")]
+    pub max_receipt_bytes: u64,
 }
 
 /// The stations to which the sending station has open links that keep up with its new observations.

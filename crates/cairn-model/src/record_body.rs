@@ -65,6 +65,9 @@ pub struct RelayRequest {
     /// Whether what they lack would fill dozens of the author's passes.
     #[prost(bool, tag = "6")]
     pub has_excess_backlog: bool,
+    /// Whether the author is catching up, and awaits one of `stations`. Robots then carry receipts at a higher cost.
+    #[prost(bool, tag = "7")]
+    pub needs_receipts: bool,
 }
 
 /// What a robot needs.

@@ -26,6 +26,8 @@ pub enum Storage {
     Deferred,
     /// As `Deferred` if the node or the author has this role, and otherwise as `Volatile`.
     DeferredOn(Role),
+    /// As `Deferred` on a robot or satellite, and as `Volatile` on a station.
+    DeferredOnCarriers,
     /// Written at once, and announced at once on every link.
     Urgent,
 }
@@ -107,9 +109,7 @@ impl RecordSpec {
                 robot_relevance: RobotRelevance::Never,
                 ..base
             },
-            RecordKind::RELAY_REQUEST => {
-                Self { authors: STATIONS, storage: Storage::DeferredOn(Role::Satellite), ..base }
-            }
+            RecordKind::RELAY_REQUEST => Self { authors: STATIONS, storage: Storage::DeferredOnCarriers, ..base },
             RecordKind::UPLOAD_REQUEST => Self { authors: STATIONS, storage: Storage::Urgent, ..base },
             RecordKind::OPERATOR => Self { authors: Authors::Operator, storage: Storage::Urgent, ..base },
             RecordKind::ACTIVITY => Self { authors: STATIONS, lifetime: Lifetime::LimitedOnSatellites, ..base },

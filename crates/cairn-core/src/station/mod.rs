@@ -442,9 +442,14 @@ impl RoleHandler for Station {
         self.relay.withdraw_replicated(services);
         replication::divide_air_time(services);
         self.loader.retry_failed(&mut self.candidates, services.context.now);
-        if let Some(body) =
-            self.relay_requester.poll_request(services, &self.backbone, &self.backlog, self.relay.has_excess_backlog())
-        {
+        let has_excess_backlog = self.relay.has_excess_backlog();
+        if let Some(body) = self.relay_requester.poll_request(
+            services,
+            &self.backbone,
+            &self.backlog,
+            &self.archive,
+            has_excess_backlog,
+        ) {
             services.publish_record(RecordKind::RELAY_REQUEST, 0, &body);
         }
         self.upload_requester.handle_tick(services);

@@ -6,6 +6,7 @@ use cairn_model::record::RecordKind;
 use cairn_model::record_body::RelayRequest;
 use prost::Message as _;
 
+use crate::durability::archive::Archive;
 use crate::forwarding::MAX_SPARE_COUNT;
 use crate::relay_order::get_epoch_ms;
 use crate::services::Services;
@@ -57,6 +58,7 @@ impl RelayRequester {
         services: &Services,
         backbone: &Backbone,
         backlog: &ReplicationBacklog,
+        archive: &Archive,
         has_excess_backlog: bool,
     ) -> Option<Vec<u8>> {
         let context = &services.context;
@@ -75,6 +77,11 @@ impl RelayRequester {
                 request.has_excess_backlog = has_excess_backlog;
                 add_lag(&mut request, services, backlog, station);
             }
+        }
+        if !stations.is_empty() && archive.is_catching_up() {
+            let is_linked = |peer| services.links.get(peer).is_some();
+            let awaited = archive.list_awaited_stations(&services.create_archive_view(), is_linked);
+            request.needs_receipts = awaited.iter().any(|station| stations.contains(station));
         }
         if self.remote_since.is_some() && lacks_lost_payloads(services) {
             // The stations that have signed for them may be gone, and then nobody else asks the robots for their copies.

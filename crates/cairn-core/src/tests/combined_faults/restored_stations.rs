@@ -1,6 +1,7 @@
 //! A station cannot tell a restart from a rollback, whatever its clock reads and whichever peers it meets.
 
 use cairn_model::claim::{ArchiveSummary, Incarnations, PeerSummary};
+use cairn_model::plan::{Contact, ContactPlan};
 
 use super::*;
 
@@ -173,19 +174,66 @@ fn station_that_only_a_robot_reaches_stays_a_running_target() {
     assert_eq!(request.unwrap_or_default().running_stations, [u32::from(SECOND_STATION.0)]);
 }
 
-#[test]
-#[should_panic(expected = "the comparison has not crossed the robot")]
-fn restarted_station_compares_through_a_robot_with_a_download_budget() {
-    let is_catching_up = [None, Some(1 << 30)].map(|bytes_per_day| {
-        let (mut robot, mut stations) = (Harness::new(ROBOT), [STATION, SECOND_STATION].map(Harness::new));
-        robot.config.download_budget.bytes_per_day = bytes_per_day;
-        robot.restart_node();
-        let [restarted, holder] = &mut stations;
-        run_contact(restarted, holder);
+/// Returns whether a restarted station still catches up after the round trips of `robot`, and how many receipts the
+/// robot then stores. Both stations hold one observation. With `is_restarted` false, no station restarts.
+fn compare_through(mut robot: Harness, is_restarted: bool, finish_pass: fn(&mut Harness)) -> (bool, usize) {
+    let mut stations = [STATION, SECOND_STATION].map(Harness::new);
+    stations.iter_mut().for_each(|station| station.store_in_custody(0));
+    let [restarted, holder] = &mut stations;
+    run_contact(restarted, holder);
+    if is_restarted {
         restarted.restart_node();
-        run_round_trips(&mut robot, &mut stations, CYCLE_MS / 4, |_| {});
-        stations[0].node.is_catching_up()
+    }
+    run_round_trips(&mut robot, &mut stations, CYCLE_MS / 4, finish_pass);
+    robot.advance_clock(CYCLE_MS / 4);
+    let records = robot.entries.values().filter_map(|value| Record::parse(value.clone()).ok());
+    (stations[0].node.is_catching_up(), records.filter(|record| record.key.kind == RecordKind::RECEIPT).count())
+}
+
+fn create_limited_robot(bytes_per_day: u64) -> Harness {
+    let mut robot = Harness::new(SECOND_ROBOT);
+    robot.config.download_budget.bytes_per_day = Some(bytes_per_day);
+    robot.restart_node();
+    robot
+}
+
+#[test]
+fn restarted_station_compares_through_a_robot_with_a_download_budget() {
+    for finish_pass in [(|_| {}) as fn(&mut Harness), Harness::restart_node] {
+        assert_eq!(compare_through(create_limited_robot(1 << 30), true, finish_pass), (false, 2));
+    }
+}
+
+#[test]
+fn robot_spends_its_download_budget_only_on_awaited_receipts_that_fit() {
+    assert_eq!(compare_through(create_limited_robot(1 << 30), false, |_| {}), (false, 0));
+    assert_eq!(compare_through(create_limited_robot(1000), true, |_| {}), (true, 0));
+}
+
+#[test]
+fn restarted_station_compares_through_passes_of_which_the_receipts_exceed_a_hundredth() {
+    let mut stations = [STATION, SECOND_STATION].map(Harness::new);
+    stations.iter_mut().for_each(|station| station.store_in_custody(0));
+    let [restarted, holder] = &mut stations;
+    run_contact(restarted, holder);
+    let mut robot = Harness::new(SECOND_ROBOT);
+    // A pass of this plan carries under 10 KB.
+    let contacts = [STATION, SECOND_STATION].map(|node_b| Contact {
+        start_at: START,
+        end_at: START + 10_000,
+        node_a: SECOND_ROBOT,
+        node_b,
+        rate_ab_bps: 8000,
+        rate_ba_bps: 8000,
+        is_half_duplex: false,
+        delay_ms: 8.0,
+        loss: 0.0,
     });
-    assert!(!is_catching_up[0]);
-    assert!(!is_catching_up[1], "the comparison has not crossed the robot");
+    for node in stations.iter_mut().chain([&mut robot]) {
+        node.config.plan = Arc::new(ContactPlan::new(contacts.into()));
+        node.pass_event(Event::PlanChanged { plan: node.config.plan.clone() });
+    }
+    stations[0].restart_node();
+    run_round_trips(&mut robot, &mut stations, CYCLE_MS / 4, |_| {});
+    assert!(!stations[0].node.is_catching_up());
 }
