@@ -85,6 +85,8 @@ pub struct Carrying {
     waiting_since: Option<Timestamp>,
     /// The custody with a receipt at that time.
     receipted_count: u64,
+    /// At the last tick. Such copies cannot wait for a pass, which may fail.
+    has_copies_at_risk: bool,
     /// As an origin. They only keep other carriers from getting the same observations, and delay no direct upload.
     handovers: Vec<Handover>,
     /// As a carrier: what no satellite or station has acknowledged yet.
@@ -121,13 +123,19 @@ impl Carrying {
         Hello { lease_s: lease_s as u32, ..Hello::default() }
     }
 
-    fn is_stranded(&self, context: &Context) -> bool {
+    pub fn is_stranded(&self, context: &Context) -> bool {
         self.connected_at.or(self.first_started_at).is_some_and(|time| !context.is_within_cycles(time, 1))
     }
 
-    /// Returns whether this robot is stranded, and the peer of `link` is a carrier.
+    /// Notes whether this robot holds copies at risk. Returns whether that is new.
+    pub fn update_risk(&mut self, has_copies_at_risk: bool) -> bool {
+        !std::mem::replace(&mut self.has_copies_at_risk, has_copies_at_risk) && has_copies_at_risk
+    }
+
+    /// Returns whether this robot is stranded or holds copies at risk, and the peer of `link` is a carrier.
     pub fn uses_carrier(&self, context: &Context, link: &Link) -> bool {
-        link.peer_role() == Role::Robot && link.peer_state().hello.lease_s > 0 && self.is_stranded(context)
+        let is_carrier = link.peer_role() == Role::Robot && link.peer_state().hello.lease_s > 0;
+        is_carrier && (self.has_copies_at_risk || self.is_stranded(context))
     }
 
     /// Returns the carriers that this robot uses now, by id.

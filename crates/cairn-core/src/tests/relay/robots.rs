@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use cairn_model::message::Hello;
+
 use super::*;
 
 /// More than the first offer of a link holds, so that the others wait in the queue.
@@ -99,6 +101,27 @@ fn robot_withdraws_the_copies_whose_request_the_hub_cancels() {
     robot.pass_message(SATELLITE, Message::RelayNeed(RelayNeed { replicated, ..RelayNeed::default() }));
     robot.advance_clock(1000);
     assert_eq!(drain_offers(&mut robot, SATELLITE).len(), early_count);
+}
+
+#[test]
+fn robot_that_is_not_stranded_hands_a_carrier_only_its_copies_at_risk() {
+    for (wiped, expected) in [(&[][..], &[][..]), (&[STATION, SECOND_STATION], &[(0, TransferClass::Archive)])] {
+        let mut robot = Harness::new(ROBOT);
+        robot.open_link(SATELLITE);
+        (0..2).for_each(|sequence| robot.store_in_custody(sequence));
+        for station in [STATION, SECOND_STATION] {
+            robot.pass_record(SATELLITE, &sign_incarnations(station, 1, &[1], &[]));
+            robot.pass_record(SATELLITE, &sign_receipt(station, 1, &[0]));
+        }
+        robot.advance_clock(1000);
+        wiped.iter().for_each(|station| robot.pass_record(SATELLITE, &sign_incarnations(*station, 2, &[2], &[1])));
+        robot.pass_event(Event::LinkClosed { peer: SATELLITE });
+        robot.open_link(SECOND_ROBOT);
+        robot.pass_message(SECOND_ROBOT, Message::Hello(Hello { lease_s: 600, ..Hello::default() }));
+        robot.advance_clock(1000);
+        robot.store_in_custody(2);
+        assert_eq!(robot.list_offered(), expected);
+    }
 }
 
 #[test]
