@@ -3,11 +3,14 @@
 //! Old copies rank higher, because promise 5 lets none wait for much newer ones. So do small copies: a store always has
 //! some space in partial payloads and grants, and only a copy larger than that had no room. See journal/relay-eviction.md.
 
+use std::cmp::Reverse;
+
 use cairn_model::Timestamp;
 use cairn_model::message::OfferEntry;
 
 use crate::context::Context;
 use crate::inventory::Inventory;
+use crate::relay_order::DEADLINE_CYCLES;
 
 /// A copy of twice the size ranks as if it were this much newer.
 const SIZE_DOUBLING_CYCLES: f64 = 0.5;
@@ -19,6 +22,25 @@ const DELAY_WEIGHT: f64 = 2.0;
 const INDIRECT_CYCLES: f64 = 4.0;
 /// An offered copy displaces only those that rank this much lower, which limits the transfers that eviction wastes.
 const DISPLACEMENT_CYCLES: f64 = 0.5;
+
+/// Sorts `copies`, whose capture time and size `describe` returns, so that the first is the one whose eviction is least
+/// likely to break promise 5.
+///
+/// A store had room for an evicted copy unless that is larger than its unused space plus the copies that are over
+/// [`DEADLINE_CYCLES`] newer. Grants always leave some space unused, so this orders by size less those newer bytes.
+pub fn sort_by_excess<T>(context: &Context, copies: &mut [T], describe: impl Fn(&T) -> (Timestamp, u32)) {
+    let mut by_time: Vec<_> = copies.iter().map(&describe).map(|(time, size)| (time, i64::from(size))).collect();
+    by_time.sort_unstable_by_key(|(captured_at, _)| Reverse(*captured_at));
+    for index in 1..by_time.len() {
+        by_time[index].1 += by_time[index - 1].1;
+    }
+    let deadline_ms = DEADLINE_CYCLES as i64 * context.cycle_ms();
+    copies.sort_by_cached_key(|copy| {
+        let (captured_at, size_bytes) = describe(copy);
+        let newer = &by_time[..by_time.partition_point(|(time, _)| *time > captured_at.saturating_add(deadline_ms))];
+        newer.last().map_or(0, |(_, total_bytes)| *total_bytes) - i64::from(size_bytes)
+    });
+}
 
 /// The lowest is evicted first. The unit is a millisecond of age.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -105,3 +105,64 @@ fn relays_between_robots_get_the_air_time_unless_both_have_some() {
     assert_eq!(offer_item(&mut robot, ROBOT, 20, TransferClass::Replication), OfferStatus::Granted);
     assert_eq!(find_peer_share(&mut robot), Some(50.0));
 }
+
+/// Fills `node` with needed copies from `peer`: `large_count` of [`SIZE_BYTES`], and then newer ones of a tenth of that.
+fn store_mixed_copies(node: &mut Harness, peer: NodeId, large_count: u32, age_difference_ms: i64) {
+    for sequence in 0.. {
+        let (size_bytes, age_ms) =
+            if sequence < large_count { (SIZE_BYTES, age_difference_ms) } else { (SIZE_BYTES / 10, 0) };
+        let status = node.node.get_status();
+        if status.cache_bytes + get_allocated_bytes(size_bytes) > status.capacity_bytes {
+            return;
+        }
+        let item = Arc::new(Item { size_bytes, captured_at: START - age_ms, ..Item::clone(&create_item(sequence)) });
+        let (range, class) = (0..size_bytes, StorageClass::Cache);
+        node.pass_event(Event::Stored { item, range, is_complete: true, class, sender: Some(peer) });
+    }
+}
+
+/// Returns what `node` starts to evict for an offer of a new payload in `class`.
+fn list_displaced(node: &mut Harness, peer: NodeId, class: TransferClass) -> Vec<u32> {
+    let entries = vec![OfferEntry::new(create_alias(1000), SIZE_BYTES, &(0..SIZE_BYTES), class)];
+    let bytes = Message::Offer(Offer { entries, ..Offer::default() }).into_bytes();
+    node.node.handle_event(node.now, Event::Message { peer, bytes });
+    node.node.list_pending_deletions().iter().map(|alias| alias.sequence).collect()
+}
+
+#[test]
+fn large_needed_copy_is_evicted_before_small_ones_that_are_under_two_cycles_newer() {
+    for (id, peer, class) in
+        [(SATELLITE, ROBOT, TransferClass::Archive), (SECOND_ROBOT, SATELLITE, TransferClass::Delivery)]
+    {
+        let mut node = configure_small_node(Harness::new(id).config, peer);
+        request_relays(&mut node, peer);
+        store_mixed_copies(&mut node, STATION, 17, CYCLE_MS * 19 / 10);
+        let displaced = list_displaced(&mut node, peer, class);
+        assert!(!displaced.is_empty() && displaced.iter().all(|sequence| *sequence < 17), "{id:?}: {displaced:?}");
+    }
+}
+
+#[test]
+fn upload_evicts_much_newer_needed_copies_before_a_larger_old_one() {
+    let mut satellite = configure_small_node(Harness::new(SATELLITE).config, ROBOT);
+    request_relays(&mut satellite, ROBOT);
+    store_mixed_copies(&mut satellite, STATION, 10, 3 * CYCLE_MS);
+    let displaced = list_displaced(&mut satellite, ROBOT, TransferClass::Archive);
+    assert!(!displaced.is_empty() && displaced.iter().all(|sequence| *sequence >= 10), "{displaced:?}");
+}
+
+#[test]
+fn only_the_first_upload_of_a_link_displaces_needed_copies_from_four_fifths_of_a_satellite() {
+    let mut satellite = configure_small_node(Harness::new(SATELLITE).config, ROBOT);
+    request_relays(&mut satellite, ROBOT);
+    (0..20).for_each(|sequence| satellite.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(STATION)));
+    let mut upload = |sequence, is_first| {
+        if is_first {
+            satellite.reopen_link(ROBOT, 0);
+        }
+        let is_granted = offer_item(&mut satellite, ROBOT, sequence, TransferClass::Archive) == OfferStatus::Granted;
+        is_granted.then(|| satellite.store_in_custody(sequence)).is_some()
+    };
+    assert_eq!((20..40).take_while(|sequence| upload(*sequence, false)).count(), 4);
+    assert!(upload(40, true));
+}

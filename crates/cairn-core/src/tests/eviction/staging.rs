@@ -2,17 +2,18 @@
 
 use super::*;
 
-/// [`STATION`] fills a satellite with deliveries, and `sender` offers one more, of a far lower score. Returns how many
-/// the satellite evicts.
-fn count_displaced_deliveries(sender: NodeId) -> u64 {
-    let offer_delivery = |satellite: &mut Harness, peer, sequence, top_score| {
-        let entry = OfferEntry::new(create_alias(sequence), SIZE_BYTES, &(0..SIZE_BYTES), TransferClass::Delivery);
-        satellite.pass_message(peer, Message::Offer(Offer { entries: vec![entry], top_score, ..Offer::default() }));
-    };
+fn offer_delivery(satellite: &mut Harness, peer: NodeId, sequence: u32, top_score: f32) {
+    let entry = OfferEntry::new(create_alias(sequence), SIZE_BYTES, &(0..SIZE_BYTES), TransferClass::Delivery);
+    satellite.pass_message(peer, Message::Offer(Offer { entries: vec![entry], top_score, ..Offer::default() }));
+}
+
+/// [`STATION`] fills a satellite with deliveries of `staged_score`, and `sender` offers one more at each of `scores`.
+/// Returns how many the satellite evicts.
+fn count_displaced_deliveries(staged_score: f32, sender: NodeId, scores: &[f32]) -> u64 {
     let mut satellite = configure_small_node(Harness::new(SATELLITE).config, STATION);
     save_items(&mut satellite, STATION, &Vec::from_iter(0..21));
     for sequence in 0..20 {
-        offer_delivery(&mut satellite, STATION, sequence, 1e-7);
+        offer_delivery(&mut satellite, STATION, sequence, staged_score);
         satellite.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(STATION));
     }
     if sender != STATION {
@@ -20,13 +21,20 @@ fn count_displaced_deliveries(sender: NodeId) -> u64 {
         satellite.open_link(sender);
     }
     assert_eq!(satellite.node.get_status().counters.evicted_count, 0);
-    offer_delivery(&mut satellite, sender, 20, 1e-11);
+    scores.iter().for_each(|score| offer_delivery(&mut satellite, sender, 20, *score));
     satellite.node.get_status().counters.evicted_count
 }
 
 #[test]
-#[should_panic(expected = "the lower score has displaced a higher one")]
 fn first_offer_of_a_station_displaces_no_delivery_of_a_higher_score() {
-    assert_eq!(count_displaced_deliveries(STATION), 0);
-    assert_eq!(count_displaced_deliveries(SECOND_STATION), 0, "the lower score has displaced a higher one");
+    assert_eq!(count_displaced_deliveries(1e-7, STATION, &[1e-11]), 0);
+    let displaced_count = count_displaced_deliveries(1e-7, SECOND_STATION, &[1e-11]);
+    assert_eq!(displaced_count, 0, "the lower score has displaced a higher one");
+}
+
+#[test]
+fn first_offer_of_a_station_gets_space_unless_it_is_negligible_beside_a_useful_load() {
+    for (staged_score, scores) in [(1e-11, &[1e-11][..]), (1e-7, &[1e-9]), (1e-7, &[1e-11, 1e-7])] {
+        assert!(count_displaced_deliveries(staged_score, SECOND_STATION, scores) > 0, "{staged_score} {scores:?}");
+    }
 }
