@@ -127,6 +127,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A step back of the clock extended a dead satellite's lease](clock-step-extends-renewed-lease.md)
 - [The correction of a clock renewed the download budget](clock-step-renews-budget.md)
 - [Losses in percent were read as shares, and similar columns were ignored](column-name-is-misread.md)
+- [A restarted station never compared through a robot with a budget or short passes](comparison-stops-at-limited-robot.md)
 - [A carrier that could not deliver kept an upload for ever](confirmation-is-not-progress.md)
 - [A corrected clock made a linked node look silent](corrected-clock-makes-node-look-silent.md)
 - [After a step back of its clock, a sender resent nothing on a lasting link](corrected-clock-stops-resends.md)
@@ -182,7 +183,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A start with a fast clock put `complete_since` weeks ahead](fast-clock-postdates-omission.md)
 - [A clock that was slightly ahead skipped the last upload of a pass](fast-clock-skips-last-upload.md)
 - [A robot whose disk other files had filled raised no alert](filled-disk-raises-no-alert.md)
-- [A station's first offer displaces a better load](first-offer-displaces-better-load.md)
+- [A station's worthless offer displaced a better load](first-offer-displaces-better-load.md)
 - [Brief outages voided all receipts, and kept a station from signing](flapping-archive-stops-receipts.md)
 - [A node could not start on a full Btrfs, or rebuild its index on a full disk](full-disk-prevents-start.md)
 - [A robot said that it was full after its backlog was saved](full-flag-outlasts-backlog.md)
@@ -327,6 +328,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A robot's pass carried copies that every station had](robot-passes-carry-replicated-copies.md)
 - [Relaying through a robot stopped after 1,024 observations](robot-relay-stops-at-stock-count.md)
 - [A robot relayed its oldest copies last](robot-relays-old-copies-last.md)
+- [A robot kept its last copies from a robot that could carry them](robot-withholds-last-copies-from-carrier.md)
 - [A robot without an address linked late on a pass with a high unpublished loss](robot-without-address-hears-no-loss.md)
 - [Robots wasted the route of an observation that was then lost](robots-waste-last-route.md)
 - [A rolled-back station passed as whole before it had looked for newer packs](rollback-ignores-newer-packs.md)
@@ -398,6 +400,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A peer whose writes failed kept every put from all other links](unwritable-peer-blocks-uploads.md)
 - [A station that could not write a payload presented its archive as whole](unwritten-payload-is-not-missing.md)
 - [An upload delayed the first download of a slow pass](upload-buries-first-reply.md)
+- [Uploads evicted needed copies for which a satellite had room](uploads-evict-small-needed-copies.md)
 - [A full station or a degraded link kept satellites from relaying](useless-link-blocks-relaying.md)
 - [A robot whose only satellite could not deliver never handed anything over](useless-satellite-prevents-handover.md)
 - [`cairn archive verify` failed after a restart, and passed damage at a station of 0.3.0](verify-fails-after-restart.md)

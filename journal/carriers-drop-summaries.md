@@ -8,7 +8,7 @@
 
 **Fix.** Every node stores summaries, and robots carry them whenever they carry all receipts. A summary tells its reader that the author's receipts have preceded it. So a carrier drops it with them: 24 cycles after it was last announced, or when a restart makes one of those receipts expire early.
 
-**Limit.** Robots carry no summary if they have a download budget, or if the receipts exceed 1% of a pass. A summary without the receipts could end the comparison of a station that lacks data.
+**Limit.** Robots carried no summary if they had a download budget, or if the receipts exceeded 1% of a pass; [that has its own entry](comparison-stops-at-limited-robot.md). A summary without the receipts could end the comparison of a station that lacks data.
 
 **Cost.** One more stored record per station on each carrier.
 
