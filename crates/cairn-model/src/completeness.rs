@@ -4,6 +4,7 @@
 //! in the same snapshot as the headers, and [`AreaMarks`] turns them into `complete_since` and
 //! `complete_through`.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use crate::Timestamp;
@@ -92,6 +93,17 @@ pub fn hash_retracted_periods(fleet: &Fleet) -> Vec<u64> {
     hashes.sort_unstable();
     hashes.dedup();
     hashes
+}
+
+/// Returns one hash of the retractions that hide headers from answers, but not from a table: ids and contested periods.
+pub fn hash_filtering_retractions(fleet: &Fleet) -> u64 {
+    let mut hasher = blake3::Hasher::new();
+    fleet.retractions.id_prefixes.iter().for_each(|prefix| _ = hasher.update(&prefix.to_be_bytes()));
+    let contested = fleet.retractions.contested_periods.iter();
+    for (name, start, end) in BTreeSet::from_iter(contested.map(|(_, name, period)| (name, period.start, period.end))) {
+        hasher.update([start, end].map(i64::to_be_bytes).as_flattened()).update(name.as_bytes());
+    }
+    u64::from_be_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
 /// Both arguments are results of [`hash_retracted_periods`].

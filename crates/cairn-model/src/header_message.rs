@@ -122,6 +122,9 @@ pub struct HeaderRequest {
     /// such members again, even if `aliases` has them. Releases up to 0.3.0 send none.
     #[prost(message, optional, tag = "21")]
     pub global_aliases: Option<EncodedAliasSet>,
+    /// See [`crate::completeness::hash_filtering_retractions`]. Releases up to 0.3.0 send none.
+    #[prost(fixed64, optional, tag = "22")]
+    pub filtering_digest: Option<u64>,
 }
 
 /// The requester's table is full, and has no space for the blocks of `source` whose latest capture is at or before these

@@ -219,6 +219,7 @@ impl HeaderLink {
             lists_needed: self.settings.replies_to_requests(),
             max_bytes: Some(budget_bytes.min(space_bytes)).filter(|bytes| *bytes < u64::MAX),
             retraction_digest: rules.compute_retraction_digest(),
+            filtering_digest: Some(rules.filtering_digest()),
             kind_hashes: rules.kind_hashes().to_vec(),
             global_aliases: (self.settings.role == Role::Satellite && can_continue)
                 .then(|| table.index().collect_global_aliases().to_encoded()),
@@ -274,9 +275,7 @@ impl HeaderLink {
             queue.limit_relayed_bytes(node, max_relayed_bytes);
         }
         queue.add_arrivals(table.index(), &self.unannounced.take().unwrap_or_default());
-        if let Some(previous) =
-            self.sender.replace(HeaderSender::new(request_id, part.retraction_digest, queue, part.max_bytes))
-        {
+        if let Some(previous) = self.sender.replace(HeaderSender::new(request_id, &part, queue)) {
             self.set_history_tiles(previous.history_tiles().to_vec(), table.index(), rules);
         }
         Ok(())

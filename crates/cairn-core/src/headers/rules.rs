@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use cairn_model::Timestamp;
-use cairn_model::completeness::{hash_kind_names, hash_retracted_periods};
+use cairn_model::completeness::{hash_filtering_retractions, hash_kind_names, hash_retracted_periods};
 use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::grid::Resolution;
 use cairn_model::value::{Kind, KindId, KindSet};
@@ -23,6 +23,8 @@ pub struct HeaderRules {
     retracted_periods: Vec<(NodeId, Range<Timestamp>)>,
     /// One for each of `retracted_periods`, sorted and without repeats.
     retraction_hashes: Vec<u64>,
+    /// See [`hash_filtering_retractions`].
+    filtering_digest: u64,
 }
 
 impl HeaderRules {
@@ -38,6 +40,7 @@ impl HeaderRules {
             retention_ms: distinct_kinds.map(get_max_age_ms).fold(MIN_RETENTION_CYCLES * fleet.cycle_ms, i64::max),
             retracted_periods: fleet.retractions.periods.clone(),
             retraction_hashes: hash_retracted_periods(fleet),
+            filtering_digest: hash_filtering_retractions(fleet),
         }
     }
 
@@ -81,6 +84,10 @@ impl HeaderRules {
 
     pub fn retraction_hashes(&self) -> &[u64] {
         &self.retraction_hashes
+    }
+
+    pub fn filtering_digest(&self) -> u64 {
+        self.filtering_digest
     }
 
     /// Two nodes with the same digest leave out the same retracted headers.

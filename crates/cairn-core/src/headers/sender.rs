@@ -2,7 +2,7 @@
 
 use cairn_model::Timestamp;
 use cairn_model::grid::Tile;
-use cairn_model::header_message::{BatchEncoding, GridIndexList, HeaderBatch, HeaderClaim};
+use cairn_model::header_message::{BatchEncoding, GridIndexList, HeaderBatch, HeaderClaim, HeaderRequest};
 use prost::Message as _;
 
 use super::index::HeaderIndex;
@@ -18,6 +18,7 @@ const WINDOW_BYTES: usize = 256 << 10;
 pub struct HeaderSender {
     request_id: u32,
     retraction_digest: u64,
+    filtering_digest: Option<u64>,
     queue: HeaderQueue,
     batch_count: u32,
     /// What is left of the request's `max_bytes`.
@@ -33,13 +34,14 @@ pub struct HeaderSender {
 }
 
 impl HeaderSender {
-    pub fn new(request_id: u32, retraction_digest: u64, queue: HeaderQueue, max_bytes: Option<u64>) -> Self {
+    pub fn new(request_id: u32, request: &HeaderRequest, queue: HeaderQueue) -> Self {
         Self {
             request_id,
-            retraction_digest,
+            retraction_digest: request.retraction_digest,
+            filtering_digest: request.filtering_digest,
             queue,
             batch_count: 0,
-            remaining_bytes: max_bytes.and_then(|bytes| bytes.try_into().ok()).unwrap_or(usize::MAX),
+            remaining_bytes: request.max_bytes.and_then(|bytes| bytes.try_into().ok()).unwrap_or(usize::MAX),
             awaited_index: None,
             window_used_bytes: 0,
             history_tiles: Vec::new(),
@@ -107,11 +109,13 @@ impl HeaderSender {
     }
 
     /// Returns whether the queue is empty, and the peer means the same by a claim as this node. A node of release
-    /// 0.2.0 dates headers differently, and one with other retractions may need a header that this node has deleted.
+    /// 0.2.0 dates headers differently, and one with other retractions may need a header that this node has deleted,
+    /// or hide from its answers a hazard that this node lists.
     pub fn may_claim(&self, rules: &HeaderRules) -> bool {
         self.queue.is_empty()
             && self.queue.request().encoding == BatchEncoding::Compact
             && self.retraction_digest == rules.compute_retraction_digest()
+            && self.filtering_digest.is_none_or(|digest| digest == rules.filtering_digest())
     }
 
     /// Returns what the peer may conclude from this node's claim `own`. Returns `None` if that says no more than the last

@@ -2,7 +2,7 @@
 
 use cairn_model::Timestamp;
 use cairn_model::alias::Alias;
-use cairn_model::fleet::NodeId;
+use cairn_model::fleet::{NodeId, Retractions};
 use cairn_model::value::KindId;
 
 use super::harness::*;
@@ -334,5 +334,30 @@ fn a_station_recovers_the_headers_and_omissions_that_the_previous_release_forgot
         fleet.set_interest(ROVER, 0, Some(3));
         relay_to_rover(&mut fleet);
         assert_complete(&fleet, hole);
+    }
+}
+
+#[test]
+fn no_claim_crosses_between_manifests_that_differ_in_a_retracted_id_or_a_contested_period() {
+    let contested = Retractions { contested_periods: vec![(SCOUT, "scout".into(), 0..1)], ..Retractions::default() };
+    for retractions in [Retractions { id_prefixes: [7].into(), ..Retractions::default() }, contested] {
+        for (is_undone, current_count) in [(false, 1), (false, 2), (true, 1), (true, 2)] {
+            let (mut fleet, path) = (TestFleet::new(), [STATION, SATELLITE, ROVER]);
+            let hole = archive_capture(&mut fleet, HOLE, 0, 0, PayloadSource::Upload);
+            let mut versions = [Retractions::default(), retractions.clone()];
+            versions.rotate_left(is_undone.into());
+            for (version, node_count) in versions.into_iter().zip([path.len(), current_count]) {
+                fleet.manifest.retractions = version;
+                fleet.publish_manifest(path[..node_count].iter().copied());
+            }
+            fleet.open_link(STATION, SATELLITE);
+            fleet.open_link(SATELLITE, ROVER);
+            fleet.run_seconds(30);
+            assert_eq!(fleet.find_completeness(ROVER, 0, HOLE), None);
+
+            fleet.publish_manifest(path);
+            fleet.run_seconds(10);
+            assert_complete(&fleet, hole);
+        }
     }
 }
