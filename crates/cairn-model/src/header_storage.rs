@@ -70,6 +70,8 @@ pub enum HeaderWrite {
     CopyTiles { tiles: Vec<Tile> },
     /// Changes nothing, and lists at least the whole payloads that were captured from `min_captured_at` on.
     ListPayloads { min_captured_at: Timestamp },
+    /// Changes nothing, and lists the whole payloads among `aliases`.
+    ListHeld { aliases: AliasSet },
     /// Deletes whole blocks, and replaces the marks and the opaque state.
     Update { deletions: Vec<BlockKey>, marks: CompletenessMarks, state: Bytes },
 }
@@ -89,7 +91,7 @@ pub struct WrittenHeaders {
     pub omitted_until: Option<Timestamp>,
     /// After `CopyPayloads`: the sole copies that the disk could not read.
     pub unread: AliasSet,
-    /// The result of `ListPayloads`.
+    /// The result of `ListPayloads` or `ListHeld`.
     pub listed: AliasSet,
 }
 

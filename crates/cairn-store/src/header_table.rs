@@ -209,6 +209,7 @@ impl Store {
                     Ok((listed, find_latest_capture(connection, min_captured_at)?))
                 })?;
             }
+            HeaderWrite::ListHeld { aliases } => insertion.result.listed = self.filter_held(&aliases)?,
             HeaderWrite::Update { deletions, marks, state } => {
                 return Ok((HeaderChange::Update { deletions, marks, state }, WrittenHeaders::default()));
             }

@@ -38,6 +38,24 @@ impl Store {
         })
     }
 
+    /// Returns the whole payloads among `aliases`.
+    pub(crate) fn filter_held(&self, aliases: &AliasSet) -> Result<AliasSet> {
+        self.read_index(|connection| {
+            let mut statement = connection.prepare_cached(
+                "SELECT sequence FROM payloads WHERE stream = ? AND sequence BETWEEN ? AND ? AND chunks IS NULL",
+            )?;
+            let mut held = AliasSet::new();
+            for (stream, sequences) in aliases.iter_streams() {
+                for run in sequences.list_runs() {
+                    for sequence in statement.query_map((stream.0 as i64, run.start, run.end - 1), |row| row.get(0))? {
+                        held.insert(Alias { stream, sequence: sequence? });
+                    }
+                }
+            }
+            Ok(held)
+        })
+    }
+
     pub fn load_retired_streams(&self, selection: &RetiredSelection) -> Result<Vec<RetiredStream>> {
         self.read_index(|connection| {
             let snapshot = connection.unchecked_transaction()?;

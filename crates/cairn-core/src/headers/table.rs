@@ -27,7 +27,7 @@ use prost::Message as _;
 use super::claims::{Claims, Omissions, RobotMarks, StationClaims, remove_summary_kinds};
 use super::copies::{PayloadCopies, PayloadCopy, PayloadSource};
 use super::eviction::{SourceLimits, lift_declared_limits, select_victims};
-use super::index::{HeaderIndex, IndexedBlock};
+use super::index::HeaderIndex;
 use super::queue::Arrival;
 use super::rules::HeaderRules;
 use super::scope::{Priority, Scope};
@@ -76,6 +76,7 @@ enum LocalWrite {
     CopyPayloads { copy: PayloadCopy },
     CopyTiles { tiles: Vec<Tile>, omission_count: u64 },
     ListPayloads,
+    ListHeld { retention_start: Timestamp },
 }
 
 /// What the links must react to.
@@ -100,12 +101,14 @@ pub struct HeaderTable {
     source_limits: SourceLimits,
     /// The size of the table when [`Self::trim_if_full`] last raised `source_limits` without a deletion.
     limited_bytes: u64,
-    /// Covers every alias in [`IndexedBlock::skipped_bits`].
+    /// Covers every alias in [`super::index::IndexedBlock::skipped_bits`].
     skipped_until: Omissions,
     copies: PayloadCopies,
     uncopied_tiles: BTreeSet<Tile>,
     /// Removed from the index, and not yet part of a write.
     pending_deletions: Vec<BlockKey>,
+    /// On a station: the time before which blocks have expired, until the store is asked which of their payloads it has.
+    unchecked_retention_start: Option<Timestamp>,
     /// What the indexes of kinds mean on the disk. See [`Self::adopt_kind_indexes`].
     kind_hashes: Vec<u32>,
     /// The indexes that mean other kinds in the manifest. No block with one of them is kept, and no claim is made or taken.
@@ -187,6 +190,7 @@ impl HeaderTable {
             copies: PayloadCopies::new(archived, state.copied, KindSet(state.copied_kinds)),
             uncopied_tiles: BTreeSet::new(),
             pending_deletions: Vec::new(),
+            unchecked_retention_start: None,
             kind_hashes: restored.marks.kind_hashes,
             renumbered_kinds: KindSet(0),
             needs_update: is_undone,
@@ -565,7 +569,8 @@ impl HeaderTable {
         false
     }
 
-    /// Every 12 hours, deletes the blocks that are past their retention. A robot keeps those in its scope.
+    /// Every 12 hours, deletes the blocks that are past their retention. A robot keeps those in its scope. A station
+    /// keeps those with a header whose payload it lacks, because it could not copy that header from its archive again.
     pub fn remove_expired(&mut self, rules: &HeaderRules, now: Timestamp) -> TableChange {
         // The clock has stepped back, or a manifest has raised a kind's `max_age_s`.
         if !self.skipped_until.is_empty()
@@ -580,13 +585,21 @@ impl HeaderTable {
         // A clock that runs ahead expires nothing, because age is counted up to the newest header at most.
         let newest = self.index.iter_blocks().map(|(_, block)| block.retained_from).max();
         let retention_start = rules.get_retention_start(newest.unwrap_or(now).min(now));
+        if matches!(self.claims, Claims::Station(_)) {
+            let has_expired = self.iter_expired(retention_start).next().is_some();
+            self.unchecked_retention_start = has_expired.then_some(retention_start);
+            return TableChange::default();
+        }
         let is_robot = matches!(self.claims, Claims::Robot(_));
-        let is_expired = |block: &IndexedBlock| {
-            block.retained_from < retention_start
-                && !(is_robot && self.scope.get_block_priority(&block.content) != Priority::Unrequested)
-        };
-        let keys = self.index.iter_blocks().filter(|(_, block)| is_expired(block)).map(|(key, _)| key).collect();
+        let is_kept = |block: &HeaderBlock| is_robot && self.scope.get_block_priority(block) != Priority::Unrequested;
+        let keys =
+            self.iter_expired(retention_start).filter(|(_, block)| !is_kept(block)).map(|(key, _)| key).collect();
         TableChange::from_invalidation(self.delete_blocks(keys, rules))
+    }
+
+    fn iter_expired(&self, retention_start: Timestamp) -> impl Iterator<Item = (BlockKey, &HeaderBlock)> {
+        let expired = self.index.iter_blocks().filter(move |(_, block)| block.retained_from < retention_start);
+        expired.map(|(key, block)| (key, &*block.content))
     }
 
     /// Returns the result of [`Self::remove_from_index`].
@@ -649,6 +662,11 @@ impl HeaderTable {
             (local, HeaderWrite::CopyTiles { tiles })
         } else if needs_dating {
             self.build_update(Vec::new(), rules, now)
+        } else if let Some(retention_start) = self.unchecked_retention_start.take() {
+            // Whole blocks make long runs, which the store reads faster.
+            let mut aliases = AliasSet::new();
+            self.iter_expired(retention_start).for_each(|(key, _)| aliases.set_word(key.stream, key.index, u64::MAX));
+            (LocalWrite::ListHeld { retention_start }, HeaderWrite::ListHeld { aliases })
         } else {
             return None;
         };
@@ -699,7 +717,7 @@ impl HeaderTable {
                 }
                 LocalWrite::CopyPayloads { copy } => self.copies.finish_copy(copy, false),
                 LocalWrite::CopyTiles { tiles, .. } => self.uncopied_tiles.extend(tiles),
-                LocalWrite::ListPayloads => {}
+                LocalWrite::ListPayloads | LocalWrite::ListHeld { .. } => {}
             }
             return TableChange::default();
         };
@@ -726,6 +744,15 @@ impl HeaderTable {
                 self.record_omission(uncopied_kinds, written.omitted_until);
                 let uncopied = written.listed.difference(&self.index.collect_sufficient());
                 self.copies.finish_listing(&uncopied, !self.is_write_outdated);
+            }
+            LocalWrite::ListHeld { retention_start } => {
+                let is_archived = |(key, block): &(BlockKey, &HeaderBlock)| {
+                    block.get_header_bits() & !written.listed.get_word(key.stream, key.index) == 0
+                };
+                let keys = self.iter_expired(retention_start).filter(is_archived).map(|(key, _)| key).collect();
+                let has_deletions = self.delete_blocks(keys, rules);
+                let change = self.insert_blocks(written.blocks, rules, now);
+                return TableChange { invalidates_requests: change.invalidates_requests || has_deletions, ..change };
             }
             LocalWrite::CopyTiles { tiles, omission_count } => {
                 if let Claims::Station(claims) = &mut self.claims

@@ -11,7 +11,9 @@ use cairn_model::header_block::BlockKey;
 use cairn_model::header_codec::GROUPED_HEADER_FORMAT;
 use cairn_model::header_message::{AliasWord, BatchEncoding, append_envelope, split_envelopes};
 use cairn_model::header_storage::{HeaderWrite, WrittenHeaders};
+use cairn_model::item::CHUNK_BYTES;
 use cairn_model::observation::Metadata;
+use cairn_model::transfer::TransferClass;
 use cairn_model::value::Kind;
 use cairn_store::Store;
 
@@ -204,6 +206,18 @@ fn recent_payloads_are_listed_with_and_without_a_summary() {
         assert_eq!(written.listed, create_set(first..4));
         assert_eq!(written.omitted_until, (first > 0).then(|| START + i64::from(first) - 1));
     }
+}
+
+#[test]
+fn only_the_whole_payloads_among_the_aliases_are_listed_as_held() {
+    let disk = Disk::new(STATION);
+    let store = open_store(&disk);
+    for sequence in [0, 1, 63, 64] {
+        receive_sample(&store, &Sample::new(sequence, 100)).unwrap();
+    }
+    receive_range(&store, &Sample::new(2, 2 * CHUNK_BYTES), 0..CHUNK_BYTES, TransferClass::Archive).unwrap();
+    let written = write_headers(&store, HeaderWrite::ListHeld { aliases: create_set(1..64) });
+    assert_eq!(written.listed, create_set([1, 63]));
 }
 
 #[test]

@@ -361,3 +361,35 @@ fn no_claim_crosses_between_manifests_that_differ_in_a_retracted_id_or_a_contest
         }
     }
 }
+
+#[test]
+fn a_station_keeps_an_expired_header_until_it_holds_the_payload() {
+    for is_restarted in [false, true] {
+        let mut fleet = TestFleet::new();
+        let saved = archive_capture(&mut fleet, HOLE, 1, 0, PayloadSource::Upload);
+        fleet.start_stream(SCOUT);
+        let scan = fleet.capture_observation(SCOUT, SCAN, 3);
+        fleet.start_stream(SCOUT);
+        let pending = fleet.capture_observation(SCOUT, HOLE, 3);
+        fleet.run_pass(SCOUT, STATION, 10);
+        fleet.start_stream(SCOUT);
+        fleet.now += 9 * DAY_MS;
+        archive_capture(&mut fleet, NOTE, 1, 0, PayloadSource::Upload);
+        fleet.run_seconds(5);
+        fleet.retire_streams(STATION);
+        if is_restarted {
+            fleet.restart_node(STATION);
+        }
+        fleet.now += DAY_MS;
+        fleet.run_seconds(10);
+        assert!(!fleet.has_header(STATION, saved) && !fleet.has_summary(STATION, scan));
+        fleet.set_interest(ROVER, 0, Some(3));
+        relay_to_rover(&mut fleet);
+        assert_complete(&fleet, pending);
+
+        fleet.store_payload(STATION, pending, PayloadSource::Upload);
+        fleet.now += DAY_MS;
+        fleet.run_seconds(10);
+        assert!(!fleet.has_header(STATION, pending));
+    }
+}

@@ -479,6 +479,7 @@ impl TestFleet {
                 let omitted = node.payloads.iter().filter(|alias| !is_recent(alias));
                 written.omitted_until = omitted.map(|alias| self.captures[&alias].entry.captured_at).max();
             }
+            HeaderWrite::ListHeld { aliases } => written.listed = aliases.intersection(&node.payloads),
             HeaderWrite::Update { deletions, marks, state } => {
                 for key in deletions {
                     node.blocks.remove(&key);

@@ -106,6 +106,10 @@ impl Host<'_> {
                 let omitted_until = omitted.iter().map(|item| item.captured_at).max();
                 WrittenHeaders { listed, omitted_until, ..Default::default() }
             }),
+            HeaderWrite::ListHeld { aliases } => (!self.faults.has_read_errors).then(|| {
+                let listed = self.store.load_items(&aliases).iter().map(|item| item.alias).collect();
+                WrittenHeaders { listed, ..Default::default() }
+            }),
             HeaderWrite::Update { deletions, marks, state } => {
                 self.store.headers_mut().apply_update(&deletions, marks, state);
                 Some(WrittenHeaders::default())
