@@ -121,6 +121,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A certificate with a byte order mark was called a wrong pair](certificate-with-byte-order-mark.md)
 - [The checker demanded what no node could have done](checker-judges-in-hindsight.md)
 - [One condition for a claim of completeness](claim-condition.md)
+- [A claim arrived before the retraction of an id](claim-outruns-retracted-id.md)
 - [Claims that travelled ahead of their manifest](claims-ahead-of-manifest.md)
 - [A clash of enrolments withheld an unrelated retraction](clash-withholds-retraction.md)
 - [A corrected clock confirmed an intent that no station had heard of](clock-correction-confirms-intent.md)
@@ -190,6 +191,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A full robot could not migrate its index](full-robot-cannot-upgrade.md)
 - [A full robot of 0.1.0 did not upgrade by itself](full-robot-of-first-release-cannot-upgrade.md)
 - [A full robot downloaded the same large payloads in every pass](full-robot-repeats-large-downloads.md)
+- [A full satellite refused or evicted the payloads that an intent names](full-satellite-delays-named-payloads.md)
 - [A full table stored headers that its next write deleted](full-table-flips-headers.md)
 - [A correction that is dated in the future hid a hazard](future-correction-hides-hazard.md)
 - [Ground without a cell centre had full recall, and its intent was never served](ground-without-cell-centre.md)
@@ -368,6 +370,8 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A refused start logged a secret](start-error-logs-secret.md)
 - [Every start began under the manifest of the enrolment](start-under-old-manifest.md)
 - [A station or satellite accepted another fleet's directory](station-claims-foreign-directory.md)
+- [A station forgot a pending hazard, and claimed the whole history without it](station-forgets-pending-hazard.md)
+- [A station's intent for a named area missed the hazards at its edge](station-intent-misses-edge.md)
 - [A station said `saved` for an observation that only it held](station-says-saved-before-any-receipt.md)
 - [A stop forgot a failed mark of custody](stop-forgets-failed-custody-mark.md)
 - [A claim about summaries counted for headers](summary-claim-counts-for-headers.md)
