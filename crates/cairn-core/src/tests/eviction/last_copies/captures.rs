@@ -103,6 +103,19 @@ fn upgraded_robot_dates_the_revocations_of_its_manifest_by_their_cutoffs() {
 }
 
 #[test]
+fn cutoff_dates_the_revocation_of_a_station_whose_wipe_is_old() {
+    for (wipe_age_cycles, expected_put_count) in [(20, 20), (2, 15)] {
+        let mut robot = create_robot_in_old_fleet();
+        report_wipes(&mut robot, SATELLITE, &[STATION, SECOND_STATION]);
+        robot.reopen_link(SATELLITE, wipe_age_cycles * CYCLE_MS);
+        revoke_stations(&mut robot, START - 30 * CYCLE_MS);
+        robot.pass_event(Event::FleetChanged { fleet: robot.config.fleet.clone() });
+        cache_items(&mut robot, SATELLITE, 0..5);
+        assert_eq!(count_admitted_puts(&mut robot), expected_put_count, "wipe_age_cycles {wipe_age_cycles}");
+    }
+}
+
+#[test]
 fn early_cutoff_of_a_new_revocation_exposes_no_cached_copy() {
     for is_restarted in [false, true] {
         let mut robot = create_robot_in_old_fleet();
