@@ -37,7 +37,35 @@ after a long outage it broke promise 4, and the saved share fell from 0.82 to 0.
 - The bound is right, and excuses 5.9 MB of the 21.5 MB that 109483 loses. Robots hold 9.8 MB of saved observations at 4,125 s, and only 5.3 MB survive:
   25 observations, 2.8 MB, are destroyed on robot-3 after contacts that could carry 13 MB.
 - The argument from missing news shows that no node broke the checker's rule. It does not show that no policy keeps more, since the choice of what to evict and send decides that.
-  In 5000369, caches evict 13 last copies, and 20 are destroyed at a station.
+
+**Who could have known.** A model then classified every loss of both runs at 7807978, with an upper bound on each node's knowledge: the news of a wipe spreads over every contact of two running nodes, at once and without a limit on volume.
+A holder *could know* if, while it had its copy, that news could leave it with fewer than two stations' copies. A *route* is any chain of later contacts, of any volume, from its copy to a station's disk that is not wiped afterwards.
+
+| Lost observations | 109483 | 5000369 |
+| --- | --- | --- |
+| No holder could know; the last copy was destroyed at a station | 6 | 20 |
+| No holder could know; it was destroyed on a robot or satellite | 38 | 0 |
+| No holder could know; it was evicted | 4 | 9 |
+| A holder could know, and had no route | 17 | 0 |
+| A holder could know, and had a route | 0 | **2** |
+| Total | 65, 21.5 MB | 31, 30.7 MB |
+
+Robot-3 of 109483 is wiped at 6,149 s, and the news of the last two holders' wipes cannot reach it before 7,291 s. It spent its contacts on captures that no station had, and on the oldest relays.
+Robot-0 heard at 4,623 s, and sent its copies at risk to a satellite and a robot that were both wiped before they met a station.
+
+The two of 5000369 were held back by robot-3, which heard at 6,622 s. Its two remaining passes could carry 13.7 MB, and after the first it had 14.3 MB at risk and 6.4 MB of other custody.
+Both copies had a valid receipt of a station whose wipe was not yet known, and exceeded the half of the store that such copies may take in custody. So they waited behind its first uploads.
+Three changes to that decision, and one for the copies destroyed at a station, saved nothing in total. None was kept. The rows are sums over run seeds 1 to 8, each with the [attempt](eviction-precedes-announced-loss.md) that delayed first offers:
+
+| Variant | 5000369: lost, never saved | 109483: lost, never saved |
+| --- | --- | --- |
+| None of these | 260, 164 | 534, 409 |
+| Copies at risk outside custody also precede first uploads, while their station is silent | 274, 185 | 533, 407 |
+| The smallest of all streams enter custody first | 263, 164 | 534, 409 |
+| That, and the rest go first in spare air time, in the pass of the news | 259, 163 | 534, 409 |
+| The second row, and after a loss satellites keep copies with at most two receipts ahead of other relays | 262, 227 | 512, 417 |
+
+Most copies at risk are not the last, and the robot cannot tell which are. Its passes are full, so each further one displaces another, or a capture that dies with its disk.
 
 The regressions assert neither, so two tests in `open_failures.rs` do, and are expected to fail: `wipes_of_every_node_lose_only_what_the_remaining_contacts_cannot_carry` and
 `observations_that_were_due_at_another_station_survive_the_wipes_of_every_station`.
