@@ -10,4 +10,12 @@ Found by a model in the trace of search seed 5000369 (simulated).
 
 **Test.** `offer_that_needs_an_eviction_waits_for_announced_news_of_a_loss`.
 
-**Cost.** Such an offer waits for a round trip and up to one tick. A robot's first upload to a satellite leaves before its announcement, so it does not wait.
+**The first upload.** That left a gap, which the same model noted and another showed on real processes. A robot's first offer is urgent, and overtakes its own announcement, so the satellite knew of nothing to wait for.
+With a robot that had a backlog and had heard of two revocations, a full satellite evicted 12 last copies; none if the news came first.
+A robot that knows of a loss therefore announces those records in the urgent lane, ahead of its offers. A satellite also postpones evictions for headroom while it awaits them.
+`robot_announces_a_loss_in_the_urgent_lane_ahead_of_its_first_offer` and `satellite_evicts_nothing_for_headroom_while_it_awaits_announced_news` show it.
+
+**Attempt.** Making every such offer wait for the peer's first announcement also worked. It delayed full nodes in fleets without any loss,
+and raised a station's control bytes in `state_and_control_traffic_do_not_grow_with_restarts` by 30%, above that test's limit. It was not kept.
+
+**Cost.** Such an offer waits for a round trip and up to one tick. A robot of 0.3.0 still uploads ahead of its news, and a put never waits.

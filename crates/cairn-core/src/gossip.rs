@@ -56,6 +56,14 @@ pub fn send_announcement(link: &mut Link, mut entries: Vec<RecordVersion>) {
     }
 }
 
+/// Announces the records that can void receipts in the urgent lane, where no offer overtakes them.
+pub fn announce_losses(records: &RecordTable, link: &mut Link) {
+    let mut entries = list_versions(records, |received| spec::can_void_receipts(received.record.key));
+    entries.truncate(ANNOUNCEMENT_ENTRY_COUNT);
+    entries.retain(|entry| link.exchange_mut().record_announced(entry));
+    link.send_urgent(Message::Announce(RecordList { entries, is_last: false }));
+}
+
 /// Passes a new version on to the open links that neither `sender` nor its neighbours are at the other end of.
 pub fn forward_record(context: &Context, links: &mut LinkTable, record: &Record, sender: Option<NodeId>) {
     let is_urgent = RecordSpec::for_kind(record.key.kind).storage == Storage::Urgent;

@@ -14,10 +14,6 @@ use crate::persistence::EntryKey;
 use crate::robot_relay::collect_targets;
 use crate::role::{LinkEvent, RoleHandler};
 use crate::services::Services;
-use crate::timer::has_elapsed;
-
-/// Evictions wait for announced news of a loss until this long after a link opens, which leaves time for promise 4.
-const NEWS_TIMEOUT_MS: i64 = 5000;
 
 fn create_view<'a>(services: &'a Services, peer: NodeId, limits: OfferLimits<'a>) -> OfferView<'a> {
     OfferView { context: &services.context, inventory: &services.inventory, link: &services.links[peer], limits }
@@ -58,12 +54,8 @@ pub fn answer_offers(services: &mut Services, role: &mut dyn RoleHandler, peer: 
     services.admission.remove_peer(peer);
 }
 
-/// Returns whether the new link to `peer` is about to bring a record that may make last copies of what an eviction would take.
 fn awaits_news(Services { context, links, .. }: &Services, peer: NodeId) -> bool {
-    let link = &links[peer];
-    context.role != Role::Station
-        && link.exchange().blocks_claims()
-        && !has_elapsed(context.now, link.opened_at(), NEWS_TIMEOUT_MS)
+    context.role != Role::Station && links[peer].awaits_news(context.now)
 }
 
 /// Evicts for `request`. A relaying satellite tells each linked station which needed copies that takes. The station would

@@ -24,6 +24,8 @@ pub const LONG_LINK_PERIOD_MS: i64 = 600_000;
 const REPAIR_DELAY_MS: i64 = 10_000;
 /// With half of a slow link, the payload that an overdue reply grants has started within this time.
 const SLOW_START_MS: i64 = 5000;
+/// Evictions wait for news of a loss until this long after a link opens, which leaves time for promise 4.
+const NEWS_TIMEOUT_MS: i64 = 5000;
 /// Bounds the memory of a set of aliases that a peer sends in parts. 4,000 robots that start 64 times have this many streams.
 pub const MAX_STREAM_COUNT: usize = 1 << 18;
 
@@ -52,7 +54,7 @@ pub struct Link {
     receiver: Receiver,
     exchange: RecordExchange,
     pending_acknowledgements: Vec<OfferEntry>,
-    /// The encoded [`Message::Missing`]s that the next flush sends.
+    /// The encoded [`Message::Missing`]s and urgent announcements that the next flush sends.
     pending_missing: Vec<Bytes>,
     /// The last transfer polled, until the peer acknowledges it.
     unacknowledged: Option<Alias>,
@@ -102,6 +104,11 @@ impl Link {
         self.opened_at
     }
 
+    /// Returns whether this new link is about to bring a record that may make last copies of what an eviction would take.
+    pub fn awaits_news(&self, now: Timestamp) -> bool {
+        self.exchange().blocks_claims() && !has_elapsed(now, self.opened_at, NEWS_TIMEOUT_MS)
+    }
+
     pub fn scheduler(&self) -> &LinkScheduler {
         &self.scheduler
     }
@@ -149,7 +156,7 @@ impl Link {
     /// Sends a message on which payload transfers wait.
     pub fn send_urgent(&mut self, message: Message) {
         match message {
-            Message::Missing(_) => self.pending_missing.push(message.into_bytes()),
+            Message::Missing(_) | Message::Announce(_) => self.pending_missing.push(message.into_bytes()),
             _ => self.scheduler.send_message(message.into_bytes(), false),
         }
     }
@@ -237,7 +244,7 @@ impl Link {
             let entries = std::mem::take(&mut self.pending_acknowledgements);
             self.send_urgent(Message::Acknowledge(Offer { entries, ..Offer::default() }));
         }
-        // These precede the offers, for which a full satellite would otherwise evict the copies that they name.
+        // These precede the offers, for which a full satellite would otherwise evict the copies that they name or endanger.
         let (peer, missing_bytes) = (self.peer(), self.pending_missing.iter().map(Bytes::len).sum::<usize>());
         actions.extend(self.pending_missing.drain(..).map(|bytes| Action::Send { peer, bytes, is_bulk: false }));
         missing_bytes as u64 + self.scheduler.flush(now, is_stored, actions)

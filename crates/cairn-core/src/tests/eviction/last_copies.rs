@@ -325,6 +325,39 @@ fn offer_that_needs_an_eviction_waits_for_announced_news_of_a_loss() {
 }
 
 #[test]
+fn robot_announces_a_loss_in_the_urgent_lane_ahead_of_its_first_offer() {
+    let mut robot = create_node(ROBOT, THIRD_STATION);
+    robot.store_in_custody(0);
+    report_wipes(&mut robot, THIRD_STATION, &[STATION]);
+    let mut actions = Vec::new();
+    robot.node.handle_event(robot.now, Event::LinkOpened { peer: SATELLITE });
+    robot.node.poll_actions(robot.now, &mut actions);
+    let urgent = actions.into_iter().filter_map(|action| match action {
+        Action::Send { peer: SATELLITE, bytes, is_bulk: false } => Message::parse(bytes).unwrap(),
+        _ => None,
+    });
+    let urgent = Vec::from_iter(urgent);
+    let offer_index = urgent.iter().position(|message| matches!(message, Message::Offer(_))).unwrap();
+    let wipe = to_version(&sign_incarnations(STATION, 2, &[2], &[1]));
+    let has_wipe = |message: &Message| matches!(message, Message::Announce(list) if list.entries.contains(&wipe));
+    assert!(urgent[..offer_index].iter().any(has_wipe));
+}
+
+#[test]
+fn satellite_evicts_nothing_for_headroom_while_it_awaits_announced_news() {
+    let mut satellite = create_node(SATELLITE, THIRD_STATION);
+    cache_items(&mut satellite, THIRD_STATION, 0..19);
+    satellite.open_link(SECOND_ROBOT);
+    let entries = vec![to_version(&sign_incarnations(STATION, 2, &[2], &[1]))];
+    satellite.pass_message(SECOND_ROBOT, Message::Announce(RecordList { entries, is_last: false }));
+    satellite.store_range(19, 0..SIZE_BYTES, StorageClass::Custody, Some(SECOND_ROBOT));
+    satellite.advance_clock(1000);
+    assert_eq!(satellite.node.get_status().counters.evicted_count, 0);
+    satellite.advance_clock(4000);
+    assert!(satellite.node.get_status().counters.evicted_count > 0);
+}
+
+#[test]
 fn robot_asks_for_the_receipts_of_a_download_at_risk_in_the_same_pass() {
     let mut robot = create_node(SECOND_ROBOT, SATELLITE);
     report_wipes(&mut robot, SATELLITE, &[STATION, SECOND_STATION]);
