@@ -16,4 +16,4 @@ A rebuild that cannot name what it lacks, or has no total, writes `quarantine/re
 **Tests.** The last three of `absent_files.rs` in cairn-store, and `import_fails_for_a_zeroed_segment_of_the_previous_release_whose_index_is_lost`.
 
 **Cost.** The import of an intact directory of 0.3.0 or earlier exits with 1 if its index is lost, and a start of it warns.
-A put does not sync `generation`, so after a power loss the total can omit the last puts. Their rows are synced.
+[A put syncs `generation`](power-loss-hides-puts-from-import.md), so that the total includes it after a power loss.

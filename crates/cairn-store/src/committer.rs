@@ -149,7 +149,8 @@ impl Committer {
                 Err(error) => volume.report_index_damage(&error),
             }
         }
-        self.write_generation(&effects, !is_recoverable);
+        // If the index or its log is lost, only these bounds show that a zeroed sole copy existed.
+        self.write_generation(&effects, !is_recoverable || adds_sole_copy);
         let frees_records = effects.iter().any(|effect| matches!(effect, Effect::Deleted(_) | Effect::MovedToPack(_)));
         let apply_effects = || effects.into_iter().for_each(|effect| self.apply_effect(effect));
         if frees_records {

@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 
 use cairn_model::storage::Transaction;
 use cairn_model::transfer::TransferClass;
-use cairn_store::{Extracted, Extraction, Notice, Store, repair_directory};
+use cairn_store::{DurableStep, Extracted, Extraction, Notice, Store, repair_directory};
 
 use crate::recovery::*;
 use crate::support::*;
@@ -195,6 +195,26 @@ fn an_extraction_trusts_no_index_that_has_lost_its_log() {
             fs::File::options().write(true).open(path).unwrap().set_len(address).unwrap();
         }
         assert_eq!(count_extracted(&disk), expected, "is_zeroed: {is_zeroed}, is_truncated: {is_truncated}");
+    }
+}
+
+#[test]
+fn the_last_put_before_a_power_loss_is_reported_if_it_is_zeroed_and_the_index_or_its_log_is_lost() {
+    for lost_names in [&["index.sqlite-wal", "index.sqlite-shm"][..], &["index.sqlite"]] {
+        let (mut original, synced) = (fill_disk(ROBOT), Arc::new(tempfile::tempdir().unwrap()));
+        let (path, synced_path) = (original.path().join("generation"), synced.path().join("generation"));
+        original.config.fault_injector = Arc::new(move |step| match step {
+            DurableStep::SyncGeneration => fs::copy(&path, &synced_path).map(drop),
+            _ => Ok(()),
+        });
+        let (store, disk) = (original.open_store(), Disk::new(ROBOT));
+        put_sample(&store, &create_sample(4)).unwrap();
+        copy_directory(original.path(), disk.path());
+        copy_directory(synced.path(), disk.path());
+        lost_names.iter().for_each(|name| fs::remove_file(disk.path().join(name)).unwrap());
+        zero_record(&disk, locate_record(&original, 4).0, disk.path().join(SEGMENT).metadata().unwrap().len());
+        assert_eq!(count_extracted(&disk), [4, 1], "{lost_names:?}");
+        assert!(has_missing_records_warning(&disk), "{lost_names:?}");
     }
 }
 
