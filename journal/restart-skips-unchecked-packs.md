@@ -11,4 +11,4 @@ Such packs are checked ahead of others. A listing is complete only if the locati
 
 **Tests.** `rollbacks.rs` in cairn-archive.
 
-**Cost.** A newer pack or a directory that stays unreadable keeps the station catching up until `cairn archive declare-lost`. For a directory, each start needs that again.
+**Cost.** A newer pack or a directory [of packs](foreign-entry-prolongs-catching-up.md) that stays unreadable keeps the station catching up until `cairn archive declare-lost`. For a directory, each start needs that again.

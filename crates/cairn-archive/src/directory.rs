@@ -1,6 +1,6 @@
 //! System calls on an archive that is a directory. Each may block, so only [`crate::bucket::Bucket`] runs them.
 
-use std::fs::{self, ReadDir};
+use std::fs::{self, DirEntry, ReadDir};
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
@@ -73,7 +73,15 @@ pub fn has_mounted_volume(path: &Path, mountinfo: &str) -> bool {
     mounts.iter().any(|mount| mount.mount_point == path && !is_bound_onto_itself(mount))
 }
 
-/// The files below one directory. It continues after an entry that cannot be read, and keeps the error.
+/// Returns whether the entry may be or contain an object. Below their prefixes, all names are numbers or hashes up to the
+/// first dot, unlike those that a file server adds, such as `.snapshot`.
+fn is_object_entry(entry: &DirEntry) -> bool {
+    let name = entry.file_name();
+    let stem = name.as_encoded_bytes().split(|byte| *byte == b'.').next().unwrap_or_default();
+    !stem.is_empty() && stem.iter().all(u8::is_ascii_hexdigit)
+}
+
+/// The objects below one prefix. It continues after an entry that cannot be read, and keeps the error.
 pub struct FileListing {
     root: PathBuf,
     prefix: String,
@@ -96,7 +104,10 @@ impl FileListing {
                     Some(Ok(entry)) => {
                         let name = format!("{directory_name}/{}", entry.file_name().display());
                         self.open_directory = Some((directory_name, entries));
-                        batch.extend(self.read_entry(&name).unwrap_or_else(|error| self.record_error(&name, &error)));
+                        if is_object_entry(&entry) {
+                            let result = self.read_entry(&name);
+                            batch.extend(result.unwrap_or_else(|error| self.record_error(&name, &error)));
+                        }
                     }
                     Some(Err(error)) => self.record_error(&directory_name, &error),
                     None => {}

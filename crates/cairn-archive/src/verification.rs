@@ -142,8 +142,12 @@ impl Archive {
         }
         // A server that showed no pack a moment ago may have the index too.
         if !matches!(read_intact_index(bucket, stored), Ok(Some(_))) {
-            let index_hash =
-                upload_index(bucket, &stored.hash, &entries).map_err(|error| describe_index_error(&error))?;
+            let result = upload_index(bucket, &stored.hash, &entries);
+            // A start awaits the records of an unread pack, and a full location takes no index.
+            if result.is_err() && self.store.is_pack_unread(pack.number)? {
+                self.store.record_verification(pack.number, read_clock_ms(), Some(entries.clone()))?;
+            }
+            let index_hash = result.map_err(|error| describe_index_error(&error))?;
             self.store.set_pack_index(pack.number, index_hash.context("its new index read back with other bytes")?)?;
             tracing::warn!(name, previous_hash = %stored.index_hash, "replaced the missing or damaged index of a pack");
         }

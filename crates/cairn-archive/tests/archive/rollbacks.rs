@@ -82,8 +82,9 @@ fn a_newer_pack_that_cannot_be_read_is_awaited_until_a_read_succeeds_or_its_loss
 fn an_incomplete_listing_is_awaited_until_one_is_complete_or_the_loss_is_declared() {
     for is_declared in [false, true] {
         let (root, disk) = (tempfile::tempdir().unwrap(), Disk::new(STATION));
-        connect_directory(&disk, root.path(), "north").unwrap().pack_separately([0]);
-        let unreadable_path = root.path().join("packs/loop");
+        let names = connect_directory(&disk, root.path(), "north").unwrap().pack_separately([0]);
+        let unreadable_path =
+            root.path().join(if names[0].as_ref().starts_with("packs/00") { "packs/01" } else { "packs/00" });
         std::os::unix::fs::symlink(&unreadable_path, &unreadable_path).unwrap();
         let station = connect_directory(&disk, root.path(), "north").unwrap();
         station.archive.register_packs().unwrap_err();
@@ -121,4 +122,49 @@ fn newer_packs_are_read_ahead_of_a_check_of_the_whole_archive_and_adopted_ones_a
     station.archive.check_due_packs().unwrap();
     assert!(!has_unindexed_packs(&station));
     assert_eq!(station.store.summarize_checks().unwrap().due_count, 6);
+}
+
+#[test]
+fn an_unreadable_entry_that_can_hold_no_object_leaves_the_listing_complete() {
+    let (root, disk) = (tempfile::tempdir().unwrap(), Disk::new(STATION));
+    let names = connect_directory(&disk, root.path(), "north").unwrap().pack_separately([0]);
+    for name in ["packs/.snapshot", "packs/lost+found", &format!("{}/@eaDir", &names[0].as_ref()[..8])] {
+        std::os::unix::fs::symlink(root.path().join(name), root.path().join(name)).unwrap();
+    }
+    for disk in [&disk, &Disk::new(STATION)] {
+        let station = connect_directory(disk, root.path(), "north").unwrap();
+        station.archive.register_packs().unwrap();
+        assert!(!has_unindexed_packs(&station));
+        station.check_samples([0]);
+    }
+}
+
+#[test]
+fn an_intact_pack_whose_index_cannot_be_written_is_served_and_not_awaited() {
+    for is_restored in [false, true] {
+        let (disk, old_disk, objects) = (Disk::new(STATION), Disk::new(STATION), create_objects());
+        drop(Station::open(&disk, &objects));
+        copy_directory(disk.path(), old_disk.path());
+        *objects.find_write_error.lock() = |name| (name.extension() == Some("parquet")).then_some("QuotaExceeded");
+        let station = Station::open(&disk, &objects);
+        station.receive_samples(0..2);
+        station.upload_packs(true).unwrap_err();
+        drop(station);
+
+        let station = Station::open(if is_restored { &old_disk } else { &disk }, &objects);
+        station.archive.register_packs().unwrap();
+        assert!(has_unindexed_packs(&station));
+        station.archive.check_due_packs().unwrap();
+        assert!(!has_unindexed_packs(&station));
+        station.check_samples(0..2);
+        assert_eq!(station.store.summarize_checks().unwrap().failing_count, 1);
+
+        *objects.find_write_error.lock() = |_| None;
+        station.pack_everything();
+        station.verify_packs().unwrap();
+        station.pack_everything();
+        station.check_samples(0..2);
+        assert_eq!(list_names(&objects.inner, ".parquet").len(), list_names(&objects.inner, ".pack").len());
+        assert_eq!(station.store.read_archive_state().unwrap().packed_count, 2);
+    }
 }

@@ -98,6 +98,12 @@ impl Store {
         self.read_index(|connection| Ok(connection.prepare_cached(&sql)?.exists([])?))
     }
 
+    /// Returns whether [`Self::has_unread_packs`] counts the pack `number`.
+    pub fn is_pack_unread(&self, number: u32) -> Result<bool> {
+        let sql = format!("SELECT 1 FROM packs WHERE number = ? AND {}", format_unread_condition());
+        self.read_index(|connection| Ok(connection.prepare_cached(&sql)?.exists([number])?))
+    }
+
     /// Returns once the listener has the notices of every commit that a read has seen.
     pub fn wait_for_notices(&self) {
         // A commit that fails has waited for the earlier ones too.
