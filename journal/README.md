@@ -185,7 +185,10 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A clock that was slightly ahead skipped the last upload of a pass](fast-clock-skips-last-upload.md)
 - [A robot whose disk other files had filled raised no alert](filled-disk-raises-no-alert.md)
 - [A station's worthless offer displaced a better load](first-offer-displaces-better-load.md)
+- [On the slowest links, the first payload could lose a race against bulk messages](first-payload-waits-behind-bulk-packet.md)
 - [Brief outages voided all receipts, and kept a station from signing](flapping-archive-stops-receipts.md)
+- [A file server's own directory kept a station catching up](foreign-entry-prolongs-catching-up.md)
+- [A full archive kept a restarted station catching up](full-archive-prolongs-catching-up.md)
 - [A node could not start on a full Btrfs, or rebuild its index on a full disk](full-disk-prevents-start.md)
 - [A robot said that it was full after its backlog was saved](full-flag-outlasts-backlog.md)
 - [A full robot could not migrate its index](full-robot-cannot-upgrade.md)
@@ -219,6 +222,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A plan of 2,400 bit/s delayed its own correction](keep-alive-outlasts-peers-timeout.md)
 - [No undo returned to the key before last](key-undo-loses-key.md)
 - [A kill on a full disk gave away the reserved space](kill-on-full-disk-loses-reserve.md)
+- [An upgrade that evicted cache and was killed listed payloads that were gone](killed-upgrade-lists-evicted-payloads.md)
 - [An upgrade that was killed in its first sync never started again](killed-upgrade-never-starts.md)
 - [`known` valued withdrawn scans, and missed those in a narrow polygon](known-contradicts-scans.md)
 - [Large numbers in `properties` came back rounded](large-property-is-rounded.md)
@@ -230,9 +234,12 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A link kept what was decided when it opened](link-keeps-opening-terms.md)
 - [Stations with new disks that linked to each other refused later robots](linked-new-disks-refuse-all-robots.md)
 - [A listing cursor survived a rollback, and repeated rows](listing-cursor-survives-rollback.md)
+- [Longer dials delayed a fast link with a high loss](long-dials-delay-lossy-pass.md)
 - [An outage of over 16 cycles stopped protecting last copies](long-outage-stops-protecting-last-copies.md)
 - [A pass idled once it had carried its planned volume](long-pass-idles-after-plan.md)
 - [The Python client sent its token for 127.0.0.2 to a proxy](loopback-token-goes-to-proxy.md)
+- [A link with a high loss stalled after it had opened](lossy-link-stalls-after-opening.md)
+- [A loss at the opening of a link collapsed its rate](lossy-opening-collapses-rate.md)
 - [A segment that was lost with the index went unnoticed](lost-index-hides-missing-segment.md)
 - [A station forgot a lost retired stream, and never fetched it](lost-retired-stream-is-forgotten.md)
 - [The manual contradicted itself in seventeen places](manual-contradictions.md)
@@ -278,6 +285,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A download displaced a listed payload before two minutes](pin-ends-before-two-minutes.md)
 - [Next week's plan deleted this week's](plan-start-deletes-passes.md)
 - [A power loss beside small damage freed a put silently](power-loss-and-damage-hide-a-put.md)
+- [After a power loss, an import missed the last puts and exited with 0](power-loss-hides-puts-from-import.md)
 - [A published page that clashed with an old backup waited for a pull](published-page-waits-for-pull.md)
 - [A pull discarded undos](pull-discards-undo.md)
 - [An upgrade left intact records in the quarantine, and called them damaged](quarantine-waits-for-second-start.md)
@@ -347,6 +355,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [`route_offset_m` was kilometres early near a pole](route-offset-near-pole.md)
 - [`route_offset_m` drifted on a long edge](route-offset-on-long-edge.md)
 - [Rows above a sorted header vanished](rows-above-header-are-dropped.md)
+- [After a runaway writer, a robot with cache committed nothing and did not start](runaway-writer-stops-commits.md)
 - [A repeated query stopped the relaying of large payloads](satellite-query-stops-relayed-ranges.md)
 - [A repeated query stopped a satellite's relaying](satellite-query-stops-relaying.md)
 - [`cairn_saved_observations` counted what only one station held](saved-metric-counts-retired.md)
@@ -388,10 +397,6 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [The undo of a revocation never reached a robot whose only peer was revoked](undone-revocation-cuts-off-robot.md)
 - [A lost sole copy raised no alert if its record's head was destroyed](unidentified-loss-raises-no-alert.md)
 - [A pack below the mount point](unmount-during-upload.md)
-- [Longer dials delayed a fast link with a high loss](long-dials-delay-lossy-pass.md)
-- [A link with a high loss stalled after it had opened](lossy-link-stalls-after-opening.md)
-- [A loss at the opening of a link collapsed its rate](lossy-opening-collapses-rate.md)
-- [On the slowest links, the first payload could lose a race against bulk messages](first-payload-waits-behind-bulk-packet.md)
 - [A robot that was never published enrolled itself, and locked out one in service](unpublished-robot-enrols-itself.md)
 - [An unquoted hexadecimal secret was logged in decimal](unquoted-secret-is-logged-in-decimal.md)
 - [A station that had not read its archive passed as whole](unread-archive-passes-as-whole.md)
@@ -417,5 +422,3 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Two nodes with a working path never linked](working-path-never-links.md)
 - [A write error inside a payload was ignored](write-error-inside-payload.md)
 - [A zeroed segment went unreported when the index was lost too](zeroed-segment-without-index.md)
-- [After a runaway writer, a robot with cache committed nothing and did not start](runaway-writer-stops-commits.md)
-- [An upgrade that evicted cache and was killed listed payloads that were gone](killed-upgrade-lists-evicted-payloads.md)
