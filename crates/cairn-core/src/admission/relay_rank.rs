@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 
 use cairn_model::Timestamp;
+use cairn_model::fleet::Role;
 use cairn_model::message::OfferEntry;
 
 use crate::context::Context;
@@ -20,7 +21,7 @@ const MIN_SIZE_DIVISOR: u64 = 1024;
 const DELAY_WEIGHT: f64 = 2.0;
 /// One that this node cannot deliver itself ranks as if it were this much newer.
 const INDIRECT_CYCLES: f64 = 4.0;
-/// An offered copy displaces only those that rank this much lower, which limits the transfers that eviction wastes.
+/// On a satellite, an offered copy displaces only those that rank this much lower, which limits the transfers that eviction wastes.
 const DISPLACEMENT_CYCLES: f64 = 0.5;
 
 /// Sorts `copies`, whose capture time and size `describe` returns, so that the first is the one whose eviction is least
@@ -51,12 +52,16 @@ pub struct RankScale {
     now: Timestamp,
     cycle_ms: f64,
     min_size_bytes: u64,
+    displacement_cycles: f64,
 }
 
 impl RankScale {
     pub fn new(context: &Context, inventory: &Inventory) -> Self {
         let min_size_bytes = (inventory.capacity_bytes() / MIN_SIZE_DIVISOR).max(1);
-        Self { now: context.now, cycle_ms: context.cycle_ms() as f64, min_size_bytes }
+        // On a robot's slow link, the space of a displaced copy stays unused for long, so only the deadline justifies that.
+        let displacement_cycles =
+            if context.role == Role::Robot { DEADLINE_CYCLES.into() } else { DISPLACEMENT_CYCLES };
+        Self { now: context.now, cycle_ms: context.cycle_ms() as f64, min_size_bytes, displacement_cycles }
     }
 
     /// `delay_ms` is the time until this node meets a station that lacks the copy, if it will.
@@ -70,6 +75,6 @@ impl RankScale {
     /// Returns the rank below which `entry` displaces stored copies, or `None` if it states no capture time.
     pub fn rank_offered(self, delay_ms: Option<i64>, entry: &OfferEntry) -> Option<RelayRank> {
         let RelayRank(rank) = self.rank_stored(delay_ms, entry.get_capture_time()?, entry.size_bytes);
-        Some(RelayRank(rank.saturating_sub((DISPLACEMENT_CYCLES * self.cycle_ms) as i64)))
+        Some(RelayRank(rank.saturating_sub((self.displacement_cycles * self.cycle_ms) as i64)))
     }
 }

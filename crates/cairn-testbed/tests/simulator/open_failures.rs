@@ -4,27 +4,25 @@ use std::path::Path;
 
 use cairn_testbed::check::{OVERDUE_LOSS_RULE, RESIDUAL_DEADLINE_RULE};
 use cairn_testbed::scenario::Scenario;
-use cairn_testbed::search::{Trial, Violation};
+use cairn_testbed::search::Trial;
 use cairn_testbed::simulator::{Simulation, SimulationOptions, simulate_scenario};
 use rayon::prelude::*;
 
-/// Runs each scenario of `group` at the seed that names it.
-fn find_violations(group: &str) -> Vec<Violation> {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/open_failures").join(group);
-    let load_trial = |entry: std::fs::DirEntry| Trial {
-        seed: entry.file_name().to_str().unwrap().parse().unwrap(),
-        scenario: Scenario::load(&entry.path()).unwrap(),
-    };
-    let trials: Vec<_> = root.read_dir().unwrap().map(|entry| load_trial(entry.unwrap())).collect();
-    trials.par_iter().flat_map_iter(|trial| trial.find_violations(None)).collect()
-}
-
+/// Only a few runs are late, and any change of the core changes which, so this searches the run seeds of each scenario.
 #[test]
 #[should_panic(expected = "observations are late although a route had room")]
 fn observations_take_a_route_that_has_room_through_full_small_stores() {
-    let mut violations = find_violations("late-relays");
-    violations.retain(|violation| violation.rule == RESIDUAL_DEADLINE_RULE);
-    assert!(violations.is_empty(), "observations are late although a route had room: {violations:?}");
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/open_failures/late-relays");
+    let mut runs = Vec::new();
+    for directory in root.read_dir().unwrap().map(|entry| entry.unwrap().path()) {
+        let original_seed: u64 = directory.file_name().unwrap().to_str().unwrap().parse().unwrap();
+        runs.extend((1..=20).chain([original_seed]).map(|seed| (directory.clone(), seed)));
+    }
+    let violation = runs.par_iter().with_max_len(1).find_map_any(|(directory, seed)| {
+        let violations = Trial { seed: *seed, scenario: Scenario::load(directory).unwrap() }.find_violations(None);
+        violations.into_iter().find(|violation| violation.rule == RESIDUAL_DEADLINE_RULE)
+    });
+    assert!(violation.is_none(), "observations are late although a route had room: {violation:?}");
 }
 
 fn simulate_regression(name: &str, seed: u64) -> (Scenario, Simulation) {

@@ -52,7 +52,7 @@ fn put_evicts_a_replicated_copy_before_any_needed_one() {
 
 #[test]
 fn relayed_copy_displaces_only_a_much_younger_one() {
-    for (age_cycles, expected) in [(0, OfferStatus::NoSpace), (3, OfferStatus::Granted)] {
+    for (age_cycles, expected) in [(0, OfferStatus::NoSpace), (1, OfferStatus::NoSpace), (3, OfferStatus::Granted)] {
         let mut robot = create_full_robot(SATELLITE);
         (0..20).for_each(|sequence| _ = offer_item(&mut robot, SATELLITE, sequence, TransferClass::Replication));
         let item =
