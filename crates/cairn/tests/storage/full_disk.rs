@@ -238,18 +238,24 @@ async fn copy_robot_with_backlog(directory: &Path, put_count: u32) -> PathBuf {
 
 #[tokio::test]
 async fn a_full_robot_of_the_first_release_starts_with_room_for_a_rebuild_of_its_index() {
-    check_start_with_backlog(6000, 2_600_000).await;
+    check_start_with_backlog(6000, 2_600_000, &["node", "--exit-on-stdin-close"]).await;
+}
+
+/// A start after a crash in a migration without a log rebuilds the index in the same way.
+#[tokio::test]
+async fn a_full_robot_of_the_first_release_rebuilds_its_index_in_the_room_of_a_migration() {
+    check_start_with_backlog(6000, 2_600_000, &["repair", "--rebuild-index"]).await;
 }
 
 #[tokio::test]
 #[should_panic(expected = "the full robot of the first release did not start")]
 async fn a_full_robot_of_the_first_release_starts_without_room_for_a_salvage() {
-    let is_mounted = check_start_with_backlog(2000, 400_000).await;
+    let is_mounted = check_start_with_backlog(2000, 400_000, &["node", "--exit-on-stdin-close"]).await;
     assert!(is_mounted, "skipped, but with a mount the full robot of the first release did not start");
 }
 
-/// Returns false if it cannot mount a disk.
-async fn check_start_with_backlog(put_count: u32, free_bytes: u64) -> bool {
+/// Upgrades the directory by the command `arguments`. Returns false if it cannot mount a disk.
+async fn check_start_with_backlog(put_count: u32, free_bytes: u64, arguments: &[&str]) -> bool {
     let directory = tempfile::tempdir().unwrap();
     let script = "mv data old && mkdir data && mount -t tmpfs -o size=64M data data && cp -rT old data \
 && : > data/ballast && echo && exec cat";
@@ -258,9 +264,7 @@ async fn check_start_with_backlog(put_count: u32, free_bytes: u64) -> bool {
     disk.fill_disk();
     let filler = File::options().write(true).open(disk.get_filler_path()).unwrap();
     filler.set_len(filler.metadata().unwrap().len() - free_bytes).unwrap();
-    let mut command = disk.build_command();
-    let output =
-        command.args(["node", "--exit-on-stdin-close"]).arg(&disk.bundle).stdin(Stdio::null()).output().unwrap();
+    let output = disk.build_command().args(arguments).arg(&disk.bundle).stdin(Stdio::null()).output().unwrap();
     if !output.status.success() {
         let message = String::from_utf8_lossy(&output.stderr);
         assert!(message.contains("upgrading the index needs"), "{output:?}");
