@@ -393,6 +393,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A put stored other bytes than its client meant](transfer-coding-is-stored.md)
 - [A full robot refuses captures after two losses, until receipts arrive (partly open)](two-losses-refuse-captures.md)
 - [A station that restarts during two outages stays catching up](two-outages-prolong-catching-up.md)
+- [A restarted station stays catching up while two archives refuse one payload (open)](two-refused-packs-prolong-catching-up.md)
 - [The undoing of an old correction's retraction did not reach robots](undone-correction-misses-history.md)
 - [The undo of a revocation never reached a robot whose only peer was revoked](undone-revocation-cuts-off-robot.md)
 - [A lost sole copy raised no alert if its record's head was destroyed](unidentified-loss-raises-no-alert.md)

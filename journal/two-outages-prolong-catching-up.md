@@ -10,3 +10,5 @@
 So it waits for its own object store whatever the state of the other, and a record that lists unreadable payloads would not shorten that.
 
 **Test.** `tests/cases/two_outages_prolong_catching_up.py` checks that the station refuses during its outage, and lists everything after it although the other store stays down.
+
+The cause remains where both locations work, and [each refuses a pack](two-refused-packs-prolong-catching-up.md).

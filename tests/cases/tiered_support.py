@@ -1,6 +1,10 @@
 """Directory archives for `fleet_support.Fleet`."""
 
+import ctypes
+
 from custody_support import *
+
+PR_CAPBSET_DROP, CAP_DAC_OVERRIDE, CAP_DAC_READ_SEARCH = 24, 1, 2
 
 
 def add_archive(fleet, name, **settings):
@@ -40,3 +44,9 @@ def start_outage(fleet, name):
         fleet.wait_until(lambda: get_archive_status(fleet, name)["error"], 40 * fleet.speed),
         f"{name} to report the outage",
     )
+
+
+def enforce_file_modes():
+    """Make later child processes obey file modes although they run as root."""
+    for capability in (CAP_DAC_OVERRIDE, CAP_DAC_READ_SEARCH):
+        require_setup(ctypes.CDLL(None).prctl(PR_CAPBSET_DROP, capability, 0, 0, 0) == 0, "a dropped capability")
