@@ -4,8 +4,8 @@ Found by the dashboard tester, a model, on real processes. `1,200` between semic
 
 **Cause.** The reader takes the separator's usual decimal mark as one, and nothing judged the lengths of passes.
 
-**Fix.** A table of contacts is refused if most last under a second, or if a row's rate has the same mark twice. Refusing every such number was rejected, because `720.125` is how Cairn writes milliseconds.
+**Fix.** A table of contacts is refused if most last under a second, and [the table's other numbers decide](grouped-times-without-other-sign.md) what a mark means. Refusing every such number was rejected, because `720.125` is how Cairn writes milliseconds.
 
 **Test.** `times_with_digit_groups_are_not_read_as_decimals` in cairn-operator.
 
-**Cost and limits.** Grouped times are still read as decimals if most contacts last over 1,000 s and the rates have no groups, and in a scenario's other tables.
+**Cost and limits.** A plan whose contacts really are mostly that short is refused too.

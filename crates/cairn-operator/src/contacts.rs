@@ -11,7 +11,7 @@ use jiff::tz::Offset;
 use rustc_hash::FxHashMap;
 
 use crate::nodes::NameIndex;
-use crate::table::{self, Field, check_column_names, read_table, write_table};
+use crate::table::{self, Field, check_column_names, check_digit_groups, format_decimal, read_table, write_table};
 
 /// The limits of `contacts.csv`.
 pub const MAX_TIME_S: u64 = 10_000_000_000;
@@ -199,12 +199,12 @@ pub(crate) fn read_rows(
     mut parse_period: impl FnMut(Field<'_>, Field<'_>) -> table::Result<[f64; 2]>,
 ) -> Result<Vec<ContactRow>> {
     check_column_names(path, ACCEPTED_COLUMNS, &COLUMN_SYNONYMS)?;
+    check_digit_groups(path, ACCEPTED_COLUMNS, &["start_s", "end_s", "delay_ms"])?;
     // Per pair of nodes, sorted by start: the start, end and line of each contact.
     let mut periods_by_pair: FxHashMap<_, Vec<(f64, f64, u64)>> = FxHashMap::default();
     let mut short_lines = Vec::new();
     let rows = read_table(path, ACCEPTED_COLUMNS, |fields| {
         let [start, end, name_a, name_b, rate_ab, rate_ba, duplex, delay, loss, published] = fields;
-        [start, end, delay].into_iter().try_for_each(|field| field.check_group_mark(rate_ab))?;
         let [start_s, end_s] = parse_period(start, end)?;
         end.require(end_s > start_s, format_args!("is not after start_s {}", start.text()))?;
         short_lines.extend((end_s - start_s < MIN_USUAL_DURATION_S).then_some(start.line()));
@@ -272,10 +272,11 @@ pub fn write_contacts<'a>(
     let has_unpublished = contacts.iter().any(|contact| !contact.is_published);
     let columns = CONTACT_COLUMNS.into_iter().filter(|column| has_unpublished || *column != "is_published?");
     write_table(path, &columns.collect::<Vec<_>>(), contacts, |row, _, contact| {
-        row.add_number(contact.start_s).add_number(contact.end_s);
+        row.add_number(format_decimal(contact.start_s)).add_number(format_decimal(contact.end_s));
         row.add_text(get_name(contact.node_a)).add_text(get_name(contact.node_b));
         row.add_number(contact.rate_ab_bps).add_number(contact.rate_ba_bps);
-        row.add_keyword(&DUPLEX_MODES, contact.is_half_duplex).add_number(contact.delay_ms).add_number(contact.loss);
+        row.add_keyword(&DUPLEX_MODES, contact.is_half_duplex);
+        row.add_number(format_decimal(contact.delay_ms)).add_number(contact.loss);
         if has_unpublished {
             row.add_keyword(&BOOLEANS, contact.is_published);
         }

@@ -3,6 +3,7 @@
 //! The reader takes files as spreadsheets and editors save them: gzip, a byte order mark, any of four separators, title
 //! rows above the header, columns in any order and letter case, extra columns, and empty rows.
 
+mod digit_groups;
 mod field;
 
 use std::fs::File;
@@ -16,6 +17,7 @@ use flate2::write::GzEncoder;
 use heck::ToSnakeCase;
 use rayon::prelude::*;
 
+pub use digit_groups::{check_digit_groups, format_decimal};
 use field::parse_localized_number;
 pub use field::{Field, RowWriter};
 
@@ -29,6 +31,8 @@ const BATCH_BLOCK_COUNT: usize = 32;
 const UNCLOSED_QUOTE: &str = "a quote is not closed in this row, so later rows would be read as part of its field";
 /// With fewer columns, the lines of a quoted text too easily look like rows.
 const MIN_CHECKED_COLUMN_COUNT: usize = 3;
+/// A column with one of these words, such as `Power budget` or `Path loss (dB)`, is no misspelt optional column.
+const UNRELATED_WORDS: [&str; 7] = ["db", "power", "energy", "mass", "cost", "usd", "eur"];
 
 #[derive(Debug, thiserror::Error)]
 pub enum TableError {
@@ -333,8 +337,10 @@ fn open_table<'a, const N: usize>(path: &'a Path, columns: [&'a str; N]) -> Resu
     }
     let required_indexes: Vec<_> =
         (0..N).filter(|column| !columns[*column].ends_with('?')).filter_map(|column| indexes[column]).collect();
-    if let Some(data_line) = find_data_line(&head[..header_start], separator, &required_indexes) {
-        let message = format!("this data row precedes the header on line {line}; move the header above it");
+    if let Some(data_line) = find_data_line(&head[..header_start], &head[header_end..], separator, &required_indexes) {
+        let message = format!(
+            "this data row precedes the header on line {line}; move the header above it, or remove it if it is a title"
+        );
         return Err(TableError::Content { path: path.to_owned(), line: data_line, message });
     }
     blocks.next_line = 1 + count_lines(&head[..header_end]);
@@ -343,23 +349,37 @@ fn open_table<'a, const N: usize>(path: &'a Path, columns: [&'a str; N]) -> Resu
     Ok((Layout { path, columns: first_names, indexes, separator, header, header_line: line }, blocks))
 }
 
-/// Returns the number of the first line of `title` that fills all of `required_indexes`, and has a number in one. A table that
-/// was sorted together with its header has such lines above it.
-fn find_data_line(title: &[u8], separator: u8, required_indexes: &[usize]) -> Option<u64> {
+/// Returns the number of the first line of `title` that fills all of `required_indexes`, and has a number in one that is not
+/// all text in `rows`. A table that was sorted together with its header has such lines above it.
+fn find_data_line(title: &[u8], rows: &[u8], separator: u8, required_indexes: &[usize]) -> Option<u64> {
     let is_number = |text: &str| {
         text.starts_with(|character: char| character.is_ascii_digit() || character == '-')
             && (text.parse::<f64>().is_ok()
                 || [',', '.'].into_iter().any(|mark| parse_localized_number(text, mark).is_some()))
     };
+    let get_text = |record: &csv::ByteRecord, index: usize| {
+        String::from_utf8_lossy(record.get(index).unwrap_or_default().trim_ascii()).into_owned()
+    };
+    let is_text_column = |index: usize| {
+        let texts = create_csv_reader(rows, separator).into_byte_records().flatten().map(|row| get_text(&row, index));
+        let mut texts = texts.filter(|text| !text.is_empty()).peekable();
+        texts.peek().is_some() && texts.all(|text| text.starts_with(char::is_alphabetic))
+    };
     let (mut reader, mut record) = (create_csv_reader(title, separator), csv::ByteRecord::new());
     while reader.read_byte_record(&mut record).unwrap_or(false) {
-        let get_text = |index: &usize| String::from_utf8_lossy(record.get(*index).unwrap_or_default().trim_ascii());
-        let mut texts = required_indexes.iter().map(get_text);
-        if texts.clone().all(|text| !text.is_empty()) && texts.any(|text| is_number(&text)) {
+        if required_indexes.iter().all(|index| !get_text(&record, *index).is_empty())
+            && required_indexes.iter().any(|index| is_number(&get_text(&record, *index)) && !is_text_column(*index))
+        {
             return Some(1 + count_lines(title[..reader.position().byte() as usize].trim_ascii_end()));
         }
     }
     None
+}
+
+/// Fails if a line above the header fills `columns` as a data row does. Every reader checks that for its required columns,
+/// which misses rows in which one of those may be empty.
+pub fn check_title<const N: usize>(path: &Path, columns: [&str; N]) -> Result<()> {
+    open_table(path, columns).map(drop)
 }
 
 /// Fails if an optional column is absent, and the header has a column that was probably meant as it. Each entry of
@@ -375,7 +395,7 @@ pub fn check_column_names<const N: usize>(path: &Path, columns: [&str; N], synon
         let words: Vec<_> = lower_name.split(|character: char| !character.is_alphanumeric()).collect();
         let meant =
             synonyms.iter().find(|(column, hints)| is_absent(column) && hints.iter().any(|hint| words.contains(hint)));
-        if let Some((column, _)) = meant {
+        if let Some((column, _)) = meant.filter(|_| !UNRELATED_WORDS.iter().any(|word| words.contains(word))) {
             let message =
                 format!("column {} is {name:?}, which would be ignored; name it {column}, or remove it", index + 1);
             return Err(TableError::Content { path: path.to_owned(), line: layout.header_line, message });

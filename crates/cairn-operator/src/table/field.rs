@@ -74,7 +74,7 @@ impl<'a> Field<'a> {
         let number = number.filter(|number| number.is_finite()).ok_or_else(|| self.reject("is not a finite number"))?;
         // Spreadsheets separate fields with semicolons in the locales that group digits with points.
         let group_mark = if self.separator == b';' { '.' } else { ',' };
-        if range.contains(&(number * 1000.0)) && self.has_ambiguous_mark(group_mark) {
+        if range.contains(&(number * 1000.0)) && has_ambiguous_mark(self.text, group_mark) {
             return Err(self.reject_ambiguous());
         }
         self.require(range.contains(&number), format_args!("is outside {} to {}", range.start(), range.end()))?;
@@ -85,7 +85,7 @@ impl<'a> Field<'a> {
     pub fn parse_integer<T: TryFrom<u64>>(self) -> Result<T> {
         let integer = match self.text.parse() {
             Ok(integer) => integer,
-            Err(_) if self.has_ambiguous_mark('.') || self.has_ambiguous_mark(',') => {
+            Err(_) if has_ambiguous_mark(self.text, '.') || has_ambiguous_mark(self.text, ',') => {
                 return Err(self.reject_ambiguous());
             }
             Err(_) => {
@@ -117,24 +117,18 @@ impl<'a> Field<'a> {
         })
     }
 
-    /// Fails if the number's only mark is the one that groups the digits of `other`, as with `604.800` beside `2.000.000`.
-    pub fn check_group_mark(self, other: Self) -> Result<()> {
-        let is_group_mark = |mark: char| self.has_ambiguous_mark(mark) && other.text.matches(mark).count() > 1;
-        if [',', '.'].into_iter().any(is_group_mark) { Err(self.reject_ambiguous()) } else { Ok(()) }
-    }
-
-    /// Returns whether `mark` could be a decimal mark as well as a group separator, as in `12,500`.
-    fn has_ambiguous_mark(self, mark: char) -> bool {
-        self.text.trim_start_matches(['-', '+', UNICODE_MINUS]).split_once(mark).is_some_and(|(whole, fraction)| {
-            let has_only_digits = whole.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit());
-            has_only_digits && (1..=3).contains(&whole.len()) && !whole.starts_with('0') && fraction.len() == 3
-        })
-    }
-
-    fn reject_ambiguous(self) -> TableError {
+    pub(super) fn reject_ambiguous(self) -> TableError {
         let [whole, decimal] = ["", "."].map(|mark| self.text.replace([',', '.'], mark));
         self.reject(format_args!("has either a decimal mark or a thousands separator; write {decimal}0 or {whole}"))
     }
+}
+
+/// Returns whether `mark` could be a decimal mark as well as a group separator, as in `12,500`.
+pub(super) fn has_ambiguous_mark(text: &str, mark: char) -> bool {
+    text.trim_start_matches(['-', '+', UNICODE_MINUS]).split_once(mark).is_some_and(|(whole, fraction)| {
+        let has_only_digits = whole.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit());
+        has_only_digits && (1..=3).contains(&whole.len()) && !whole.starts_with('0') && fraction.len() == 3
+    })
 }
 
 pub(super) fn parse_localized_number(text: &str, decimal_mark: char) -> Option<f64> {

@@ -1,6 +1,6 @@
 //! The CSV reader on files as people save them.
 
-use cairn_operator::contacts::{ContactRow, read_contacts};
+use cairn_operator::contacts::{ContactRow, read_contacts, write_contacts};
 use cairn_operator::nodes::{NameIndex, read_nodes};
 use cairn_operator::table::{self, read_large_table, read_table, write_table};
 
@@ -127,10 +127,13 @@ fn times_with_digit_groups_are_not_read_as_decimals() {
     };
     for (separator, mark) in [(";", ","), ("\t", "."), (",", ".")] {
         let passes = "1_200 1_590 a b 9000 9000\n2_700 3_090 a b 9000 9000\n".replace('_', mark);
-        assert_error(parse_rows(separator, &passes), "line 2: 2 of 2 contacts, such as this one, last under 1 s");
-        let link = "0 604_800 a b 2_000_000 2_000_000\n".replace('_', mark);
-        assert_error(parse_rows(separator, &link), "write 604.8000 or 604800");
-        let decimals = "1_200 1_590 a b 9000 9000\n2_700 393_090 a b 9000 9000\n400 790 a b 9000 9000\n";
+        assert_error(parse_rows(separator, &passes), "line 2: start_s \"1");
+        for link in
+            ["0 604_800 a b 2000000 2000000", "0 604_800 a b 2_000_000 2_000_000", "0_5 604_800 a b 9000 2_000_000"]
+        {
+            assert_error(parse_rows(separator, &link.replace('_', mark)), "write 604.8000 or 604800");
+        }
+        let decimals = "1_200 1_590 a b 9000 9000\n2_700 393_090 a b 9000 9000\n400 790_5 a b 9000 9000\n";
         assert_eq!(parse_rows(separator, &decimals.replace('_', mark)).unwrap()[1].end_s, 393.09);
     }
     assert_error(parse_rows(",", "46450.0139 46450.0184 a b 9000 9000\n"), "last under 1 s");
@@ -157,4 +160,35 @@ fn text_with_any_separator_is_written_in_quotes() {
     let file = tempfile::NamedTempFile::new().unwrap();
     write_table(file.path(), &["name"], &["a;=b", "a\tb"], |row, _, text| _ = row.add_text(text)).unwrap();
     assert_eq!(std::fs::read_to_string(file.path()).unwrap(), "name\n\"a;=b\"\n\"a\tb\"\n");
+}
+
+#[test]
+fn written_contacts_have_no_ambiguous_number() {
+    let header = "start_s,end_s,node_a,node_b,rate_ab_bps,rate_ba_bps,duplex,delay_ms,loss";
+    let text = format!("{header}\n1.1250,720.1250,a,b,9000,9000,full,5.1250,0\n");
+    let file = tempfile::NamedTempFile::new().unwrap();
+    write_contacts(file.path(), &parse_contacts(&text).unwrap(), |node| ["a", "b"][node.index()]).unwrap();
+    assert_eq!(std::fs::read_to_string(file.path()).unwrap(), text);
+}
+
+#[test]
+fn a_title_may_have_a_number_above_a_column_of_text() {
+    let parse_names = |text: &str| {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, text).unwrap();
+        read_table(file.path(), ["node", "role"], |[name, _]| Ok(name.text().to_owned()))
+    };
+    assert_eq!(parse_names("Survey,2027\nnode,role\n101,robot\n").unwrap(), ["101"]);
+    assert_error(parse_names("100,robot\nnode,role\n101,robot\n"), "line 1: this data row precedes the header");
+}
+
+#[test]
+fn a_column_of_another_quantity_is_ignored() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "node,role,storage_bytes,Power budget (W)\na,robot,9000000,250\n").unwrap();
+    assert_eq!(read_nodes(file.path()).unwrap()[0].download_bytes_per_day, None);
+    for name in ["pathLossDb", "Path loss (dB)"] {
+        let text = format!("start_s,end_s,node_a,node_b,rate_ab_bps,rate_ba_bps,{name}\n0,9,a,b,9000,9000,160");
+        assert_eq!(parse_contacts(&text).unwrap()[0].loss, 0.0);
+    }
 }

@@ -10,7 +10,7 @@ use cairn_model::value::KindId;
 use cairn_operator::areas::read_areas;
 use cairn_operator::contacts::{parse_time, read_contacts, require_sorted};
 use cairn_operator::nodes::{NameIndex, read_nodes};
-use cairn_operator::table::{self, Field, find_table, read_large_table, read_table};
+use cairn_operator::table::{self, Field, check_digit_groups, check_title, find_table, read_large_table, read_table};
 
 use super::*;
 
@@ -48,6 +48,7 @@ impl WorkloadReader<'_> {
         let model = &self.settings.model;
         let kind_names = NameIndex::new("scenario.toml", model.kinds.iter().map(|kind| kind.name.as_str()));
         let max_radius_m = get_max_radius_m(model.resolution);
+        check_digit_groups(path, OBSERVATION_COLUMNS, &["time_s", "radius_m"])?;
         let observations =
             read_large_table(path, OBSERVATION_COLUMNS, |[time, robot, kind, lat, lon, radius, importance, size]| {
                 let position =
@@ -80,6 +81,9 @@ impl WorkloadReader<'_> {
 
     fn read_visits(&self, path: &Path, areas: &[Area]) -> table::Result<Vec<Visit>> {
         let area_names = NameIndex::new("areas.geojson", areas.iter().map(|area| area.name.as_str()));
+        check_digit_groups(path, VISIT_COLUMNS, &["declared_s", "expected_s", "entry_s"])?;
+        check_title(path, ["robot", "area", "declared_s"])?;
+        check_title(path, ["robot", "area", "entry_s"])?;
         read_table(path, VISIT_COLUMNS, |[robot, area, declared, expected, entry, chance]| {
             let (robot, area) = (self.parse_robot(robot)?, area_names.parse_index(area)?);
             let entry_s = entry.parse_optional(parse_time)?;
@@ -122,6 +126,8 @@ impl WorkloadReader<'_> {
             ("retract", |_, value| Ok(FaultKind::Retract { age_s: parse_time(value)? })),
             ("revoke", |_, _| Ok(FaultKind::Revoke)),
         ];
+        check_digit_groups(path, FAULT_COLUMNS, &["start_s", "end_s", "value"])?;
+        check_title(path, ["start_s", "fault", "node"])?;
         read_table(path, FAULT_COLUMNS, |[start, end, fault, node_name, peer_name, value]| {
             let (start_s, end_s) = (parse_time(start)?, end.parse_optional(parse_time)?);
             end.require(end_s.is_none_or(|end_s| end_s >= start_s), format_args!("is before start_s {start_s}"))?;

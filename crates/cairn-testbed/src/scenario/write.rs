@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use cairn_operator::contacts::write_contacts;
 use cairn_operator::nodes::write_nodes;
-use cairn_operator::table::{self, write_table};
+use cairn_operator::table::{self, format_decimal, write_table};
 use serde_json::json;
 
 use super::*;
@@ -42,18 +42,21 @@ impl Scenario {
 
     fn write_observations(&self, path: &Path) -> table::Result<()> {
         write_table(path, &OBSERVATION_COLUMNS, &self.observations, |row, _, observation| {
-            row.add_number(observation.time_s).add_text(self.get_name(observation.robot));
+            row.add_number(format_decimal(observation.time_s)).add_text(self.get_name(observation.robot));
             row.add_text(&self.settings.model.kinds[usize::from(observation.kind.0)].name);
             row.add_number(observation.position.lat()).add_number(observation.position.lon());
-            row.add_number(observation.radius_m).add_number(observation.importance).add_number(observation.size_bytes);
+            row.add_number(format_decimal(observation.radius_m))
+                .add_number(observation.importance)
+                .add_number(observation.size_bytes);
         })
     }
 
     fn write_visits(&self, path: &Path) -> table::Result<()> {
         write_table(path, &VISIT_COLUMNS, &self.visits, |row, _, visit| {
             row.add_text(self.get_name(visit.robot)).add_text(&self.areas[visit.area].name);
-            row.add_optional(visit.notice.map(|notice| notice.declared_s));
-            row.add_optional(visit.notice.map(|notice| notice.expected_s)).add_optional(visit.entry_s);
+            row.add_optional(visit.notice.map(|notice| format_decimal(notice.declared_s)));
+            row.add_optional(visit.notice.map(|notice| format_decimal(notice.expected_s)))
+                .add_optional(visit.entry_s.map(format_decimal));
             row.add_optional(visit.notice.and_then(|notice| notice.probability));
         })
     }
@@ -77,8 +80,11 @@ impl Scenario {
                 FaultKind::Retract { age_s } => ("retract", None, Some(age_s)),
                 FaultKind::Revoke => ("revoke", None, None),
             };
-            row.add_number(fault.start_s).add_optional(fault.end_s).add_text(name).add_text(self.get_name(fault.node));
-            row.add_text(peer.map_or("", |peer| self.get_name(peer))).add_optional(value);
+            row.add_number(format_decimal(fault.start_s))
+                .add_optional(fault.end_s.map(format_decimal))
+                .add_text(name)
+                .add_text(self.get_name(fault.node));
+            row.add_text(peer.map_or("", |peer| self.get_name(peer))).add_optional(value.map(format_decimal));
         })
     }
 }

@@ -88,3 +88,40 @@ fn errors_name_the_file_line_column_and_value() {
         assert_error(load_scenario(&[edit]), &format!("{}{expected}", edit.0));
     }
 }
+
+fn load_with_table(name: &str, text: &str) -> anyhow::Result<Scenario> {
+    let directory = tempfile::tempdir().unwrap();
+    load_scenario(&[]).unwrap().write(directory.path()).unwrap();
+    std::fs::write(directory.path().join(name), text).unwrap();
+    Scenario::load(directory.path())
+}
+
+#[test]
+fn times_that_may_have_digit_groups_are_rejected_in_every_table() {
+    for (name, text) in [
+        ("faults.csv", "start_s,end_s,fault,node,peer,value\n3.600,,kill,north,,"),
+        ("faults.csv", "start_s;end_s;fault;node;peer;value\n0;;clock_skew;north;;3,600"),
+        ("visits.csv", "robot,area,declared_s,expected_s,entry_s\nscout,basin,,,3.600"),
+        (
+            "observations.csv",
+            "time_s;robot;kind;lat;lon;radius_m;importance;size_bytes\n3,600;scout;scan;70.01;20.05;9;1;9",
+        ),
+    ] {
+        assert_error(load_with_table(name, text), "write 3.6000 or 3600");
+        let scenario = load_with_table(name, &text.replace("600", "1250")).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        scenario.write(directory.path()).unwrap();
+        assert_eq!(format!("{:?}", Scenario::load(directory.path()).unwrap()), format!("{scenario:?}"));
+    }
+}
+
+#[test]
+fn rows_with_empty_fields_above_the_header_are_rejected() {
+    for (name, text) in [
+        ("faults.csv", "10,20,kill,north,,\nstart_s,end_s,fault,node,peer,value\n"),
+        ("visits.csv", "rover,basin,,,7\nrobot,area,declared_s,expected_s,entry_s\nscout,basin,1,2,\n"),
+        ("visits.csv", "rover,basin,1,2,\nrobot,area,declared_s,expected_s,entry_s\nscout,basin,,,7\n"),
+    ] {
+        assert_error(load_with_table(name, text), "line 1: this data row precedes the header");
+    }
+}
