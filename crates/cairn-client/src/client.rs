@@ -65,7 +65,9 @@ impl Client {
         // Plain HTTP must not depend on, or spend time loading, the system's certificate store.
         if base_url.scheme() == "http" || options.root_certificates_pem.is_some() {
             let pem = options.root_certificates_pem.unwrap_or_default();
-            builder = builder.tls_certs_only(Certificate::from_pem_bundle(&pem)?);
+            // The PEM parser would skip a section that follows a byte order mark.
+            let pem = String::from_utf8_lossy(&pem).replace('\u{feff}', "");
+            builder = builder.tls_certs_only(Certificate::from_pem_bundle(pem.as_bytes())?);
         }
         let host = base_url.host_str().unwrap_or_default().trim_matches(['[', ']']);
         if host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback()) {

@@ -42,10 +42,9 @@ impl ApiCertificate {
     }
 }
 
-/// The PEM parser would skip a first section that follows a byte order mark.
+/// The PEM parser would skip a section that follows a byte order mark. Concatenated files can have several.
 fn read_pem(path: &Path) -> Result<Vec<u8>> {
-    let bytes = std::fs::read(path)?;
-    Ok(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).to_vec())
+    Ok(String::from_utf8_lossy(&std::fs::read(path)?).replace('\u{feff}', "").into_bytes())
 }
 
 /// `webpki` gives the time only in the error of a verification after it.

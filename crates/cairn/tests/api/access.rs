@@ -53,6 +53,9 @@ async fn tls_listener_needs_a_client_that_trusts_it() {
     assert!(matches!(get_status("http", own.cert.pem()).await, Err(Error::Transport(_))));
     assert!(matches!(get_status("https", other.cert.pem()).await, Err(Error::Transport(_))));
     assert_eq!(get_status("https", own.cert.pem()).await.unwrap().node, "local");
+    // Concatenated files, each with a byte order mark.
+    let roots_pem = format!("\u{feff}{}\u{feff}{}", other.cert.pem(), own.cert.pem());
+    assert_eq!(get_status("https", roots_pem).await.unwrap().node, "local");
 }
 
 #[tokio::test]
@@ -89,6 +92,9 @@ fn a_certificate_and_a_key_may_have_a_byte_order_mark() {
     let files = TlsFiles { certificate: directory.path().join("api.crt"), key: directory.path().join("api.key") };
     std::fs::write(&files.certificate, format!("\u{feff}{}", own.cert.pem())).unwrap();
     std::fs::write(&files.key, format!("\u{feff}{}", own.signing_key.serialize_pem())).unwrap();
+    assert!(ApiCertificate::load(&files).unwrap().expires_at.is_some());
+    let combined_pem = format!("\u{feff}{}\u{feff}{}", own.signing_key.serialize_pem(), own.cert.pem());
+    std::fs::write(&files.certificate, combined_pem).unwrap();
     assert!(ApiCertificate::load(&files).unwrap().expires_at.is_some());
 }
 
