@@ -19,12 +19,19 @@ groups:
         annotations:
           summary: "No station has a report of {{ $labels.node }} from the last 3 hours."
 
+      # The station's own report is one of the two.
+      - record: cairn:linked_station
+        expr: count by (instance) (cairn_fleet_report_age_seconds{role="station"} < 2 * 3600) >= 2
+
       # Only the highest count is progress: that of a station which refills its disk also rises.
+      # The highest count of the linked stations is too, because the leading station may be cut off.
       - alert: CairnNothingSaved
         expr: >
           max(cairn_saved_observations) <= max(cairn_saved_observations offset 2h and cairn_saved_observations)
           and sum(cairn_unsaved_observations
           or cairn_fleet_backlog_observations{role="robot"} unless on (instance, node) cairn:outdated_report) > 0
+          unless max(cairn_saved_observations and on (instance) cairn:linked_station)
+          > max(cairn_saved_observations offset 2h and on (instance) cairn:linked_station)
         for: 5m
         labels: { severity: critical }
         annotations:

@@ -124,6 +124,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A claim arrived before the retraction of an id](claim-outruns-retracted-id.md)
 - [Claims that travelled ahead of their manifest](claims-ahead-of-manifest.md)
 - [A clash of enrolments withheld an unrelated retraction](clash-withholds-retraction.md)
+- [The Rust client skipped a certificate that the node had read](client-skips-certificate-with-byte-order-mark.md)
 - [A corrected clock confirmed an intent that no station had heard of](clock-correction-confirms-intent.md)
 - [A step back of the clock extended a dead satellite's lease](clock-step-extends-renewed-lease.md)
 - [The correction of a clock renewed the download budget](clock-step-renews-budget.md)
@@ -137,6 +138,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Coverage counted no hazard while the answer listed one](coverage-omits-listed-hazard.md)
 - [An area with hazards was grey, as if never observed](coverage-omits-pending-hazards.md)
 - [A stray quote or a digit group changed a plan without a word](csv-misread-silently.md)
+- [A cut-off station with the most observations raised a false alert (partly open)](cut-off-leader-raises-nothing-saved.md)
 - [A deleted pack, or damage before a restart, raised no alert](damage-raises-no-alert.md)
 - [Two damaged packs restarted a station for ever](damaged-packs-restart-station.md)
 - [The map's buttons covered hazards](dashboard-buttons-cover-hazards.md)
@@ -183,6 +185,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A file that was falsely reported as absent was overwritten](false-enoent-overwrites-records.md)
 - [A start with a fast clock put `complete_since` weeks ahead](fast-clock-postdates-omission.md)
 - [A clock that was slightly ahead skipped the last upload of a pass](fast-clock-skips-last-upload.md)
+- [Faults and visits above a sorted header vanished](faults-above-header-are-dropped.md)
 - [A robot whose disk other files had filled raised no alert](filled-disk-raises-no-alert.md)
 - [A station's worthless offer displaced a better load](first-offer-displaces-better-load.md)
 - [On the slowest links, the first payload could lose a race against bulk messages](first-payload-waits-behind-bulk-packet.md)
@@ -200,6 +203,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Ground without a cell centre had full recall, and its intent was never served](ground-without-cell-centre.md)
 - [A stored group of headers kept its old index of a kind](group-keeps-kind-index.md)
 - [Digit groups in times made a plan of passes under a second](grouped-times-shrink-plan.md)
+- [A link of a week was signed for ten minutes](grouped-times-without-other-sign.md)
 - [A claim of history skipped the old members of a grown block](grown-block-escapes-history.md)
 - [The handshake jammed a pass that was far slower than published](handshake-jams-slow-pass.md)
 - [New headers displaced payloads that a query had just listed](headers-displace-listed-payloads.md)
@@ -284,6 +288,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A docked robot's link deleted this week's plan](permanent-robot-link-deletes-plan.md)
 - [A download displaced a listed payload before two minutes](pin-ends-before-two-minutes.md)
 - [Next week's plan deleted this week's](plan-start-deletes-passes.md)
+- [An extra column for a power budget was refused](power-budget-column-is-refused.md)
 - [A power loss beside small damage freed a put silently](power-loss-and-damage-hide-a-put.md)
 - [After a power loss, an import missed the last puts and exited with 0](power-loss-hides-puts-from-import.md)
 - [A published page that clashed with an old backup waited for a pull](published-page-waits-for-pull.md)
@@ -369,6 +374,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [An alias that was skipped in an interrupted pass never arrived](skipped-alias-escapes-claim.md)
 - [Records did not cross between stations that a satellite passes cycles apart](slow-carrier-drops-station-records.md)
 - [A cut-off station with a slow clock hid a dead robot](slow-station-hides-silent-node.md)
+- [A station with a slow clock and no links understates ages (open)](slow-station-understates-report-age.md)
 - [A slow upload timed out while it progressed](slow-upload-times-out.md)
 - [An inventory of 1.8 KB exhausted a station's memory](small-inventory-exhausts-memory.md)
 - [STAC returned the complement of a polygon](stac-intersects-returns-complement.md)
@@ -389,6 +395,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A retraction that an old backup superseded did not spread](superseded-page-does-not-spread.md)
 - [A superseded scan kept a robot from getting the valid one](superseded-scan-blocks-replacement.md)
 - [A thin footprint across the antimeridian was empty in GeoParquet](thin-footprint-across-antimeridian.md)
+- [A title with a year was refused as a data row](title-is-taken-for-data.md)
 - [A watch kept its slot after its client had closed a TLS connection](tls-close-leaves-watch-running.md)
 - [A put stored other bytes than its client meant](transfer-coding-is-stored.md)
 - [A full robot refuses captures after two losses, until receipts arrive (partly open)](two-losses-refuse-captures.md)

@@ -8,4 +8,4 @@ Found by the dashboard tester, a model, on real nodes whose scrapes promtool rep
 
 **Test.** Two cases in tests/alerts_test.yml: a refill, and a lagging station that outlives the leading one.
 
-**Cost and limits.** The alert also fires if the leading station is cut off, and all others stay behind it while they save.
+**Cost and limits.** The alert [can fire while stations that lag go on saving](cut-off-leader-raises-nothing-saved.md).

@@ -8,4 +8,4 @@ Found by the dashboard tester, a model, on real nodes whose scrapes promtool rep
 
 **Test.** `a_report_ages_across_a_step_back_of_the_clock_and_follows_a_correction` in cairn-node, and tests/cases/slow_restarted_station_renews_reports.py.
 
-**Cost and limits.** A station that starts without links cannot see a clock error that is smaller than the age of its reports, so its ages are too low by that error. A report that nobody read before the step counts from its first reading.
+**Cost and limits.** A station that starts without links cannot see a clock error that is smaller than the age of its reports, so [its ages are too low by that error](slow-station-understates-report-age.md). A report that nobody read before the step counts from its first reading.

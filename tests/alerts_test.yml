@@ -135,6 +135,34 @@ tests:
     promql_expr_test:
       - { expr: 'count_over_time(ALERTS[6h])', eval_time: 6h, exp_samples: [] }
 
+  - name: stations that lag go on saving after the one with the most is cut off
+    interval: 5m
+    input_series:
+      - { series: 'cairn_saved_observations{instance="north"}', values: 1000+10x30 1300x41 }
+      - { series: 'cairn_saved_observations{instance="south"}', values: 0+10x72 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="north",node="north",role="station"}', values: 0x72 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="north",node="south",role="station"}', values: 60x30 360+300x41 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="south",node="south",role="station"}', values: 0x72 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="south",node="west",role="station"}', values: 60x72 }
+      - { series: 'cairn_fleet_backlog_observations{instance="south",node="rover",role="robot"}', values: 5x72 }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[6h])', eval_time: 6h, exp_samples: [] }
+
+  - name: a refill among stations that hear each other saves nothing new
+    interval: 5m
+    input_series:
+      - { series: 'cairn_saved_observations{instance="north"}', values: 1000x48 }
+      - { series: 'cairn_saved_observations{instance="south"}', values: 0+10x48 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="north",node="north",role="station"}', values: 0x48 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="north",node="south",role="station"}', values: 6000x48 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="south",node="south",role="station"}', values: 0x48 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="south",node="north",role="station"}', values: 60x48 }
+      - { series: 'cairn_fleet_backlog_observations{instance="north",node="rover",role="robot"}', values: 5x48 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3h
+        exp_samples: [{ labels: '{alertname="CairnNothingSaved"}', value: 1 }]
+
   - name: a backlog that only a cut-off station's old report has is not waiting
     interval: 5m
     input_series:

@@ -12,6 +12,7 @@ from collections import defaultdict
 from pathlib import Path
 
 import httpx
+import pytest
 
 from support import CAIRN, REPOSITORY, START, Endpoint, start_cairn, wait_until
 
@@ -86,6 +87,29 @@ def check_alerts(series: list[dict[str, str]], time_s: int, expected: list[str],
 
 def test_the_rules_pass_their_unit_tests() -> None:
     subprocess.run(["promtool", "test", "rules", REPOSITORY / "tests/alerts_test.yml"], check=True)
+
+
+@pytest.mark.parametrize(
+    "leading_count",
+    [
+        0,
+        pytest.param(
+            1000,
+            marks=pytest.mark.xfail(
+                raises=subprocess.CalledProcessError, strict=True, reason="only the highest count is progress"
+            ),
+        ),
+    ],
+)
+def test_saving_in_one_part_of_a_split_fleet_raises_no_alert(leading_count: int, tmp_path: Path) -> None:
+    values = {
+        'cairn_saved_observations{instance="north"}': f"{leading_count}x48",
+        'cairn_saved_observations{instance="south"}': "0+10x48",
+        'cairn_unsaved_observations{instance="south"}': "5x48",
+    }
+    for instance, node in [("north", "north"), ("north", "east"), ("south", "south"), ("south", "west")]:
+        values[f'cairn_fleet_report_age_seconds{{instance="{instance}",node="{node}",role="station"}}'] = "0x48"
+    check_alerts([{"series": series, "values": row} for series, row in values.items()], 3 * HOUR_S, [], tmp_path)
 
 
 def test_each_condition_fires_its_alert(tmp_path: Path) -> None:
