@@ -16,7 +16,8 @@ The request is an ordinary message, which 0.3.0 answers. A peer does not count i
 | Pages in the handshake | They would cost 9 KB in every pass, and 0.3.0 sends none. |
 | Taking older pages from any peer | One from an abandoned directory would displace a node in service. |
 
-**Not fixed.** Some handshake must take place. A robot that has no address, no discovery and the address of no present peer has none, in any design: it can send to no peer, and its port changes with each start, so no peer can remember it.
+**Not fixed.** Some handshake must take place. A robot that has no address, no discovery and the address of no present peer has none: it can send to no peer, and its port changes with each start. Behind a NAT, or for a peer that has never heard it, no design helps.
+Elsewhere a fixed port would, if peers remembered it and sent beacons there. That has not been tried.
 `robot_without_an_address_whose_bundle_lists_no_present_peer_links_after_a_disk_replacement` is expected to fail. A revoked peer [is asked too](undone-revocation-cuts-off-robot.md).
 A later station of 0.3.0 does not dial an earlier one, so only its satellites and robots bring the pages.
 

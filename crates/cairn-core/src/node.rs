@@ -237,6 +237,11 @@ impl Node {
         self.role.get_archive().is_some_and(Archive::is_catching_up)
     }
 
+    /// Makes a station catch up until it has compared state with `station`, which its manifest had lacked.
+    pub fn await_station(&mut self, station: NodeId) {
+        self.role.await_station(station);
+    }
+
     /// Returns [`Status::missing_count`].
     pub fn count_missing(&self) -> u64 {
         views::count_missing(&self.services, &*self.role)

@@ -215,6 +215,9 @@ pub trait RoleHandler: Send {
         ClaimAudit::default()
     }
 
+    /// See [`crate::Node::await_station`].
+    fn await_station(&mut self, _station: NodeId) {}
+
     /// Returns a station's archive.
     fn get_archive(&self) -> Option<&Archive> {
         None

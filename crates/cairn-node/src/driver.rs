@@ -293,14 +293,26 @@ impl Driver {
     /// Notes the refusal of `peer`, which has a certificate of the fleet and was not in the manifest. Unless its answer has
     /// shown that it is not in service, this node may have lost the manifest, and with it stations that hold more.
     pub fn record_unlisted_peer(&mut self, peer: NodeId, may_be_in_service: bool) {
-        let is_awaited = may_be_in_service && !self.links.contains_key(&peer);
         self.update_snapshot(|snapshot, _| {
             snapshot.unlisted_peers.retain(|unlisted| *unlisted != peer);
-            if is_awaited && snapshot.fleet.get_role(self.handle.id) == Some(Role::Station) {
+            if may_be_in_service && snapshot.fleet.get_role(self.handle.id) == Some(Role::Station) {
                 snapshot.unlisted_peers.push(peer);
-                snapshot.prune_unlisted_peers();
             }
         });
+        self.prune_unlisted_peers(false);
+    }
+
+    /// Removes the unlisted peers that the manifest has come to list, and the others too if the operator has just confirmed that
+    /// it `is_current`. The state machine goes on to wait for those that are stations.
+    pub fn prune_unlisted_peers(&mut self, is_current: bool) {
+        let fleet = self.handle.get_snapshot().fleet.clone();
+        let mut peers = self.handle.get_snapshot().unlisted_peers.clone();
+        for peer in peers.extract_if(.., |peer| is_current || peer.index() < fleet.nodes.len()) {
+            if fleet.get_role(peer) == Some(Role::Station) {
+                self.node.await_station(peer);
+            }
+        }
+        self.update_snapshot(|snapshot, _| snapshot.unlisted_peers = peers);
     }
 
     /// Applies authentic `pages` of the manifest, whatever their versions.
@@ -489,11 +501,9 @@ impl Driver {
     fn apply_fleet(&mut self, fleet: Arc<Fleet>) {
         let number = self.assembler.get_manifest_number();
         self.handle.store.set_fleet(fleet.clone());
-        self.update_snapshot(|snapshot, _| {
-            (snapshot.fleet, snapshot.manifest_number) = (fleet.clone(), number);
-            snapshot.prune_unlisted_peers();
-        });
+        self.update_snapshot(|snapshot, _| (snapshot.fleet, snapshot.manifest_number) = (fleet.clone(), number));
         self.handle_event(Event::FleetChanged { fleet });
+        self.prune_unlisted_peers(false);
     }
 
     /// A superseded page can arrive without any transaction, so it is saved here too.

@@ -10,7 +10,7 @@ use cairn_core::status::{CustodyState, Explanation, Status};
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fix::Fix;
-use cairn_model::fleet::{Fleet, Member, NodeId, Role};
+use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::frame::Frame;
 use cairn_model::grid::Position;
 use cairn_model::item::Item;
@@ -87,7 +87,7 @@ pub struct Snapshot {
     /// The latest refusal, until a link is accepted.
     pub last_refusal: Option<Refusal>,
     /// On a station: the certified peers that it has refused as unlisted, and that may be in service. It is catching up
-    /// until the manifest lists each, and until each that is an unrevoked station has had a link.
+    /// until the manifest lists each, or the operator publishes one here that does not.
     pub unlisted_peers: Vec<NodeId>,
     pub(crate) last_closed_at: Option<Timestamp>,
 }
@@ -102,18 +102,11 @@ impl Snapshot {
         }
     }
 
-    /// Removes the `unlisted_peers` that `fleet` has come to list, except the unrevoked stations.
-    pub(crate) fn prune_unlisted_peers(&mut self) {
-        let is_awaited = |member: &Member| member.role == Role::Station && !member.is_revoked;
-        self.unlisted_peers.retain(|peer| self.fleet.nodes.get(peer.index()).is_none_or(is_awaited));
-    }
-
     pub(crate) fn accept_pass(&mut self, peer: NodeId) {
         if let Some(pass) = self.recent_passes.iter_mut().rfind(|pass| pass.peer == peer) {
             pass.is_accepted = true;
         }
         self.last_refusal = None;
-        self.unlisted_peers.retain(|unlisted| *unlisted != peer);
     }
 
     /// Removes the open link to `peer`, which was never accepted.

@@ -751,6 +751,10 @@ impl RoleHandler for Station {
         claims::get_claim_audit(&self.archive, services)
     }
 
+    fn await_station(&mut self, station: NodeId) {
+        self.archive.await_station(station);
+    }
+
     fn get_archive(&self) -> Option<&Archive> {
         Some(&self.archive)
     }

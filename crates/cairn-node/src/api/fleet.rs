@@ -95,6 +95,10 @@ pub async fn publish_records(api: Api, JsonBody(body): RecordsBody) -> ApiResult
         ApiResult::Ok(records)
     };
     let records = api.node.run_on_store(check_records).await??;
+    let has_members = records.iter().any(|record| record.key.is_membership_page());
     api.node.publish_operator_records(records).await?;
+    if has_members {
+        api.node.reporter.submit_command(|driver| driver.prune_unlisted_peers(true));
+    }
     Ok(StatusCode::NO_CONTENT)
 }

@@ -16,9 +16,8 @@ pub fn list_operator_warnings(snapshot: &Snapshot, node: NodeId, now: Timestamp)
         let (peer, time) = (get_node_name(fleet, *peer), format_time(*refused_at));
         warnings.push(format!("{peer:?} refused a link at {time}: {reason}"));
     }
-    warnings.extend(snapshot.unlisted_peers.iter().map(|peer| match fleet.nodes.get(peer.index()) {
-        Some(station) => format!("this station has yet to link with {:?}, which its manifest had lacked", station.name),
-        None => format!("a peer has node index {}, which the manifest lacks; run `cairn fleet publish` here", peer.0),
+    warnings.extend(snapshot.unlisted_peers.iter().map(|peer| {
+        format!("a peer has node index {}, which the manifest lacks; run `cairn fleet publish` here", peer.0)
     }));
     if !snapshot.operator_pages.get_superseded_pages().is_empty() {
         warnings.push(

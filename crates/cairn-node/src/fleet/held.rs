@@ -72,6 +72,9 @@ impl HeldPages {
 
     /// Returns the superseded pages that this node sends to its peers. That leaves out those which would take an index from
     /// its node or kind in the current pages without being known as published: they may never have been in force.
+    ///
+    /// A page with an entry that yields its index follows its current version, which makes release 0.3.0 ignore it. That release
+    /// would otherwise keep both, and let the lower version win.
     pub fn list_relayed_pages(&self) -> Vec<Record> {
         let is_lower_version = |page: &&Record| self.manifest.get(page.key) != Some(page);
         let mut pages: Vec<_> = self.superseded.iter().filter(is_lower_version).cloned().collect();
@@ -81,6 +84,9 @@ impl HeldPages {
             let contested_indexes: Vec<_> =
                 pages.iter().flat_map(|page| current.list_contested_indexes(page)).collect();
             pages.retain(|page| !current.has_index_clash(page, &contested_indexes));
+            let yielding = pages.iter().filter(|page| current.has_yielding_entry(page));
+            let winners: PageSet = yielding.filter_map(|page| self.manifest.get(page.key)).cloned().collect();
+            pages.splice(..0, winners.iter().cloned());
         }
         pages
     }

@@ -141,7 +141,9 @@ async fn apply_answer(
     }
     let members = HeldPages::from_iter(held.iter_mergeable().chain(&pages).cloned()).merge_manifest()?.members;
     let is_admitted = authenticate_member(certificate, |node| members.get(node.index())).is_ok_and(|node| {
-        is_listed || has_station_record || members[node.index()].publication() == Publication::Published
+        let is_published =
+            matches!(members[node.index()].publication(), Publication::Published | Publication::Unverified);
+        is_listed || has_station_record || is_published
     });
     if is_admitted {
         handle.publish_operator_records(pages.clone()).await?;

@@ -30,8 +30,18 @@ impl Operator {
     /// Signs that the nodes and kinds are published, unless none is pending. Call it once a station has accepted
     /// [`Self::check_descent`], and then send it the manifest.
     pub fn mark_published(&mut self) -> Result<()> {
+        self.sign_marks(Manifest::mark_published)
+    }
+
+    /// As [`Self::mark_published`], for a station that has nothing but this directory's manifest to compare it with.
+    pub fn mark_unverified(&mut self) -> Result<()> {
+        self.sign_marks(Manifest::mark_unverified)
+    }
+
+    /// A read-only directory, which has no lock, keeps its entries pending.
+    fn sign_marks(&mut self, mark_entries: fn(&mut Manifest) -> bool) -> Result<()> {
         let mut manifest = self.manifest.clone();
-        if manifest.mark_published() {
+        if self.lock.is_some() && mark_entries(&mut manifest) {
             self.commit_manifest(manifest, self.choose_manifest_number())?;
         }
         Ok(())

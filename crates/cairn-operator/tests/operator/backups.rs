@@ -210,6 +210,50 @@ fn published_node_or_kind_keeps_its_index_in_any_order_and_through_a_pull() {
 }
 
 #[test]
+fn kinds_of_the_previous_release_keep_their_indexes_when_a_backup_adds_one_again() {
+    let (base, mut operator) = create_fleet();
+    operator.mark_published().unwrap();
+    let signer =
+        read_key(&base.path().join("operator.key")).map(|key| Keyring::new(key.clone(), key.verifying_key())).unwrap();
+    let page_key = Section::Settings.get_key(Audience::All, 0);
+    let mut records = operator.list_records();
+    let page = records.iter_mut().find(|page| page.key == page_key).unwrap();
+    // The kinds `x` and `y`, as release 0.3.0 encodes them.
+    let kinds = ["78", "79"].map(|name| format!("22150a01{name}11000000000000f03f19000000000020ac40")).concat();
+    *page = Record::sign(
+        page_key,
+        page.version + 1,
+        &[page.body().to_vec(), hex::decode(kinds).unwrap()].concat(),
+        &signer,
+    );
+    operator.update_settings(&[build_kind("x", 1.0)], None).unwrap();
+    drop(operator);
+    let expected = merge_records(records.clone()).to_manifest().unwrap().to_fleet().unwrap().model;
+    let (pulled, _) = Operator::pull_records(base.path(), records).unwrap();
+    assert_eq!(pulled.get_fleet().unwrap().model, expected);
+}
+
+/// A known issue. An abandoned bundle, whose entry must yield, results in the same two pages.
+#[test]
+#[should_panic(expected = "the node in service has lost its index")]
+fn node_in_service_that_was_never_published_keeps_its_index_against_a_published_backup() {
+    let (base, _operator) = create_fleet();
+    let pages = merge_records(sign_published_branches(base.path(), 7, [false, true]).concat());
+    assert_eq!(get_contested_name(&pages, 7), "robot-1", "the node in service has lost its index");
+}
+
+#[test]
+fn page_with_a_yielding_entry_is_relayed_behind_its_current_version() {
+    let (base, _operator) = create_fleet();
+    for change_index in [6, 7] {
+        let [lower, higher] = sign_published_branches(base.path(), change_index, [false, true]);
+        let pages = merge_records([lower, higher.clone()].concat()).list_relayed_pages();
+        let are_current: Vec<_> = pages.iter().map(|page| higher.contains(page)).collect();
+        assert_eq!(are_current, [true, false], "change {change_index}");
+    }
+}
+
+#[test]
 fn publication_survives_later_changes_and_is_signed_once() {
     let (base, mut operator) = create_fleet();
     let (_directory, mut backup) = copy_directory(base.path());

@@ -286,3 +286,24 @@ fn page_encoding_is_frozen() {
     ];
     assert_eq!(actual, expected);
 }
+
+/// The pages of members and settings of [`page_encoding_is_frozen`], as release 0.3.0 has signed them.
+#[test]
+fn pages_of_the_previous_release_decode_and_keep_their_encoding() {
+    let key = ed25519_dalek::SigningKey::from_bytes(&[1; 32]);
+    let signer = cairn_node::fleet::Keyring::new(key.clone(), key.verifying_key());
+    let expected = [
+        (pages::Section::Members, "0a0d0a016e10021a017822016b2803"),
+        (pages::Section::Settings, "08011002180a22180a047363616e11000000000000f03f19000000000020ac405003"),
+    ]
+    .map(|(section, body)| (section, vec![hex::decode(body).unwrap()]));
+    let records = expected.iter().map(|(section, bodies)| {
+        Record::sign(section.get_key(cairn_model::record::Audience::All, 0), 1, &bodies[0], &signer)
+    });
+    let mut manifest = manifest::Manifest::decode(&records.collect()).unwrap();
+    assert_eq!(manifest.to_fleet().unwrap().model.kinds, [build_kind("scan", 1.0)]);
+    let member = &manifest.members[0];
+    assert_eq!((&*member.name, &*member.address, member.revoked_from), ("n", "x", Some(3)));
+    assert!(!manifest.mark_published());
+    assert!(manifest.encode_sections()[..2] == expected);
+}

@@ -7,7 +7,7 @@ use cairn_client::{Client, FleetNode, Role, Status};
 use cairn_model::record::Record;
 use cairn_node::config::Scope;
 use cairn_node::fleet::HeldPages;
-use cairn_node::fleet::manifest::MemberEntry;
+use cairn_node::fleet::manifest::{MemberEntry, Publication};
 use cairn_node::fleet::pages::split_by_size;
 use cairn_operator::Operator;
 
@@ -82,6 +82,19 @@ impl<'a> Recipient<'a> {
         &self.status
     }
 
+    /// Signs that the pending entries are published. A station whose own enrolment is pending, and that has neither caught up nor
+    /// had a link, may have its manifest from this very directory, and then accepts an old backup too.
+    fn mark_publication(&self, operator: &mut Operator) -> Result<()> {
+        let is_pending =
+            |member: &MemberEntry| member.name == self.status.node && member.publication() == Publication::Pending;
+        let is_isolated = self.status.catching_up && self.status.last_contact_at.is_none();
+        if is_isolated && operator.get_manifest().members.iter().any(is_pending) {
+            operator.mark_unverified()
+        } else {
+            operator.mark_published()
+        }
+    }
+
     /// Returns the node's status afterwards.
     pub async fn send_records(&self, records: &[Record]) -> Result<Status> {
         for batch in split_by_size(records, PUBLISH_BATCH_BYTES, |record| record.as_bytes().len()) {
@@ -122,7 +135,7 @@ pub fn confirm_number(document: &str, sent_number: u64, number_in_force: u64) ->
 pub fn publish_manifest(operator: &mut Operator, connection: &Connection) -> Result<()> {
     connection.run_requests(Scope::Admin, async |client| {
         let recipient = Recipient::connect(client, operator, true).await?;
-        operator.mark_published()?;
+        recipient.mark_publication(operator)?;
         let status = recipient.send_records(&operator.list_manifest_records()).await?;
         confirm_number("manifest", operator.get_manifest_number(), status.manifest_number)?;
         print_line(format!("Manifest {} is in force at {:?}.", status.manifest_number, status.node))
@@ -132,7 +145,7 @@ pub fn publish_manifest(operator: &mut Operator, connection: &Connection) -> Res
 pub fn publish_directory(operator: &mut Operator, connection: &Connection) -> Result<()> {
     connection.run_requests(Scope::Admin, async |client| {
         let recipient = Recipient::connect(client, operator, true).await?;
-        operator.mark_published()?;
+        recipient.mark_publication(operator)?;
         let status = recipient.send_records(&operator.list_records()).await?;
         let (manifest_number, plan_number) = (operator.get_manifest_number(), operator.get_plan_number());
         confirm_number("manifest", manifest_number, status.manifest_number)?;

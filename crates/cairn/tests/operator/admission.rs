@@ -131,6 +131,106 @@ fn start_proxy(target: SocketAddr, is_blocking: &Arc<AtomicBool>) -> SocketAddr 
     address
 }
 
+/// Enrols `east` with `role`, and stops it once the request that `north` has sent it has failed.
+fn fail_request(workspace: &Workspace, north_address: SocketAddr, role: &str) {
+    let is_blocking = Arc::new(AtomicBool::new(true));
+    workspace.run_command(&format!("fleet set-address north {}", start_proxy(north_address, &is_blocking)));
+    enrol_node(workspace, "east", role);
+    sign_plan(workspace, &["east,north"]);
+    let _east = workspace.install_bundle("east");
+    workspace.wait_until("north", "status", |status| status["catching_up"] == true);
+}
+
+/// Returns a function that restores the present manifest and plan of the operator's directory.
+fn back_up_directory(workspace: &Workspace) -> impl FnOnce() {
+    let paths = ["manifest.records", "plan.records"].map(|name| workspace.0.path().join("fleet").join(name));
+    let files = paths.map(|path| (fs::read(&path).unwrap(), path));
+    move || {
+        for (content, path) in files {
+            // Bundles have hard links to the manifest.
+            fs::remove_file(&path).unwrap();
+            fs::write(path, content).unwrap();
+        }
+    }
+}
+
+#[test]
+fn publication_ends_the_wait_for_a_peer_of_a_lost_directory() {
+    let workspace = Workspace::new();
+    let ([_north, south], north_address) = start_stations(&workspace);
+    drop(south);
+    let restore_directory = back_up_directory(&workspace);
+    fail_request(&workspace, north_address, "robot");
+    restore_directory();
+    workspace.run_command("fleet publish --config north");
+    workspace.wait_until("north", "status", |status| status["catching_up"] == false);
+}
+
+#[test]
+fn wait_for_a_station_that_was_unlisted_ends_with_a_comparison_through_another() {
+    let workspace = Workspace::new();
+    let ([_north, south], north_address) = start_stations(&workspace);
+    drop(south);
+    fail_request(&workspace, north_address, "station");
+    // This leaves `north` and `east` no address of each other.
+    for (name, port) in ["north", "east"].into_iter().cycle().zip(1..7) {
+        workspace.run_command(&format!("fleet set-address {name} 127.0.0.1:{port}"));
+    }
+    sign_plan(&workspace, &["north,south", "east,south"]);
+    workspace.run_command("fleet publish --config north");
+    let [source, target] = ["fleet", "east"].map(|name| workspace.0.path().join(name).join("manifest.records"));
+    fs::remove_file(&target).unwrap();
+    fs::copy(source, target).unwrap();
+    let _south = workspace.start_node("south");
+    workspace.wait_until("north", "status", |status| has_link(status, "south"));
+    assert_eq!(workspace.request_json("north", "status")["catching_up"], true);
+    let _east = workspace.start_node("east");
+    workspace.wait_until("north", "status", |status| status["catching_up"] == false);
+}
+
+#[test]
+fn publication_of_an_old_backup_at_a_new_station_displaces_no_robot() {
+    let workspace = Workspace::new();
+    workspace.run_command("fleet init");
+    enrol_node(&workspace, "north", "station");
+    let restore_directory = back_up_directory(&workspace);
+    enrol_node(&workspace, "rover", "robot");
+    let _north = workspace.install_bundle("north");
+    let number = workspace.request_json("north", "status")["manifest_number"].as_i64().unwrap();
+    restore_directory();
+    // The backup's next manifest is numbered by the clock, and must be the higher version.
+    workspace.wait_until("north", "status", |_| Timestamp::now().as_second() > number);
+    enrol_node(&workspace, "spare", "robot");
+    enrol_node(&workspace, "east", "station");
+    sign_plan(&workspace, &["east,north"]);
+    let _east = workspace.install_bundle("east");
+    workspace.run_command("fleet publish --config east");
+    workspace.wait_until("north", "status --fleet", |status| count_nodes(status) == Some(3));
+    let nodes = workspace.request_json("north", "status --fleet")["nodes"].to_string();
+    assert!(nodes.contains("rover"), "{nodes}");
+}
+
+#[test]
+fn read_only_directory_is_published() {
+    let workspace = Workspace::new();
+    workspace.run_command("fleet init");
+    enrol_node(&workspace, "north", "station");
+    let _north = workspace.install_bundle("north");
+    enrol_node(&workspace, "rover", "robot");
+    let run_unshared = |script: &str| {
+        let mut command = std::process::Command::new("unshare");
+        command.args(["--map-root-user", "--mount", "sh", "-c", script, env!("CARGO_BIN_EXE_cairn")]);
+        command.current_dir(workspace.0.path()).status().is_ok_and(|status| status.success())
+    };
+    if !run_unshared("true") {
+        return assert!(std::env::var_os("CI").is_none(), "CI must allow `unshare --map-root-user --mount`");
+    }
+    assert!(run_unshared(
+        "mount --bind -o ro fleet fleet && ! touch fleet/probe 2>&- && $0 fleet publish --config north"
+    ));
+    assert_eq!(count_nodes(&workspace.request_json("north", "status --fleet")), Some(2));
+}
+
 #[test]
 fn station_lists_no_archive_while_an_unlisted_peer_may_be_in_service() {
     let workspace = Workspace::new();
@@ -200,7 +300,7 @@ fn lost_revocation_ends_the_link_and_hides_the_captures_once_it_arrives() {
     workspace.wait_until("south", "status", |_| is_listed(&workspace, "south", &id));
 }
 
-/// A known issue, which no design avoids: neither node has an address of the other.
+/// A known issue: neither node has an address of the other.
 #[test]
 #[should_panic(expected = "rover has no link")]
 fn robot_without_an_address_whose_bundle_lists_no_present_peer_links_after_a_disk_replacement() {

@@ -75,6 +75,12 @@ impl Archive {
         self.completeness.needs_comparison()
     }
 
+    /// See [`crate::Node::await_station`].
+    pub fn await_station(&mut self, station: NodeId) {
+        self.completeness.record_readmissions(std::iter::once(station));
+        self.needs_summary_review = true;
+    }
+
     /// Notes that a peer has announced its records, and has sent the stations' claims that this station requested.
     pub fn finish_exchange(&mut self, view: &ArchiveView, exchange: Exchange) {
         if exchange.linked_station.is_some() || !exchange.is_awaiting_station {

@@ -32,6 +32,19 @@ impl Precedence {
     }
 }
 
+/// An index that a manifest and a superseded page give to different nodes or kinds, with the states of both entries.
+struct IndexClash {
+    index: u32,
+    own: Publication,
+    other: Publication,
+}
+
+impl IndexClash {
+    fn is_contested(&self) -> bool {
+        !self.other.is_relayed_beside(self.own)
+    }
+}
+
 impl Manifest {
     /// Adds the entries and the later values of `in_force`, which also wins where the change numbers do not decide.
     pub fn merge_manifest(&mut self, in_force: &Self) {
@@ -71,29 +84,60 @@ impl Manifest {
     /// [`Publication`] does not tell which is in service.
     pub fn list_contested_indexes(&self, page: &Record) -> Vec<u32> {
         let is_members_page = Section::from_key(page.key) == Some(Section::Members);
-        let list = is_members_page.then(|| ListPage::decode(page.body()).ok()).flatten().unwrap_or_default();
-        let members = self.members.iter().zip(0..).skip(usize::from(get_page_index(page.key)) * MEMBERS_PER_PAGE);
-        let pairs = members.zip(&list.entries);
-        let contested = pairs.filter(|((own, _), other)| {
-            own.is_other_node(other) && !other.publication().is_relayed_beside(own.publication())
-        });
-        contested.map(|((_, index), _)| index).collect()
+        let clashes = self.list_clashes(page).into_iter();
+        clashes.filter(|clash| is_members_page && clash.is_contested()).map(|clash| clash.index).collect()
+    }
+
+    /// Returns whether `page` has a node or kind that [yields](Publication::yields_to) its index to one of this manifest.
+    pub fn has_yielding_entry(&self, page: &Record) -> bool {
+        self.list_clashes(page).iter().any(|clash| clash.other.yields_to(clash.own))
+    }
+
+    fn list_clashes(&self, page: &Record) -> Vec<IndexClash> {
+        match Section::from_key(page.key) {
+            Some(Section::Members) => {
+                let entries: Vec<MemberEntry> = ListPage::decode(page.body()).unwrap_or_default().entries;
+                let members =
+                    self.members.iter().zip(0..).skip(usize::from(get_page_index(page.key)) * MEMBERS_PER_PAGE);
+                let pairs = members.zip(&entries).filter(|((own, _), other)| own.is_other_node(other));
+                pairs
+                    .map(|((own, index), other)| IndexClash {
+                        index,
+                        own: own.publication(),
+                        other: other.publication(),
+                    })
+                    .collect()
+            }
+            Some(Section::Settings) => {
+                let entries = SettingsPage::decode(page.body()).unwrap_or_default().kinds;
+                let pairs = self
+                    .settings
+                    .kinds
+                    .iter()
+                    .zip(0..)
+                    .zip(&entries)
+                    .filter(|((own, _), other)| own.name != other.name);
+                pairs
+                    .map(|((own, index), other)| IndexClash {
+                        index,
+                        own: own.publication(),
+                        other: other.publication(),
+                    })
+                    .collect()
+            }
+            _ => Vec::new(),
+        }
     }
 
     /// Returns whether `page` contests the index of a node or kind, as in [`Self::list_contested_indexes`], or retracts a
     /// period that names its source only by one of `contested_indexes`.
     pub fn has_index_clash(&self, page: &Record, contested_indexes: &[u32]) -> bool {
         match Section::from_key(page.key) {
-            Some(Section::Settings) => SettingsPage::decode(page.body()).is_ok_and(|settings| {
-                self.settings.kinds.iter().zip(&settings.kinds).any(|(own, other)| {
-                    own.name != other.name && !other.publication().is_relayed_beside(own.publication())
-                })
-            }),
             Some(Section::Retractions) => ListPage::<RetractionEntry>::decode(page.body()).is_ok_and(|list| {
                 let mut periods = list.entries.iter().filter(|entry| entry.start_at < entry.end_at);
                 periods.any(|entry| entry.source_name.is_empty() && contested_indexes.contains(&entry.source))
             }),
-            _ => !self.list_contested_indexes(page).is_empty(),
+            _ => self.list_clashes(page).iter().any(IndexClash::is_contested),
         }
     }
 
@@ -146,8 +190,10 @@ impl SettingsPage {
         let mut lacks_kind = false;
         for entry in &other.kinds {
             let mut own = self.kinds.iter_mut().find(|own| own.name == entry.name);
-            if let Some(own) = own.as_mut().filter(|own| own.publication < entry.publication) {
-                (own.publication, is_changed) = (entry.publication, true);
+            if let Some(own) = &mut own {
+                let publication = own.publication().merge_state(entry.publication());
+                is_changed |= publication != own.publication();
+                own.set_publication(publication);
             }
             match own {
                 None => {
@@ -208,7 +254,7 @@ impl MemberEntry {
             return *self != previous;
         }
         self.add_displaced(&other);
-        self.publication = self.publication.max(other.publication);
+        self.set_publication(self.publication().merge_state(other.publication()));
         if precedence == Precedence::Other {
             self.merge_change_numbers(&other);
         }

@@ -5,8 +5,7 @@
 
 use super::Manifest;
 
-/// Of two states of one entry, the greater is the later.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, prost::Enumeration)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
 #[repr(i32)]
 pub enum Publication {
     /// A release up to 0.3.0 has added the entry.
@@ -14,12 +13,20 @@ pub enum Publication {
     Pending = 1,
     /// A station's manifest had nothing that the directory lacked, and `fleet publish` went on to send the entry there.
     Published = 2,
+    /// As [`Self::Published`], at a station that had only this directory's manifest, and so could not reveal an old backup.
+    /// Peers admit such a node, but in a clash only the versions of the pages decide. Kinds never have this state.
+    Unverified = 3,
 }
 
 impl Publication {
+    /// Returns the state of an entry that one page has in this state, and another in state `other`.
+    pub fn merge_state(self, other: Self) -> Self {
+        if self == Self::Pending || other == Self::Published { other } else { self }
+    }
+
     /// Returns whether an entry in this state loses its index to one in state `other`, whatever the versions of their pages.
     pub fn yields_to(self, other: Self) -> bool {
-        self == Self::Pending && other != Self::Pending
+        self == Self::Pending && matches!(other, Self::Unknown | Self::Published)
     }
 
     /// Returns whether an entry in this state, in a superseded page, can spread although the current page gives its index to
@@ -34,10 +41,19 @@ impl Manifest {
     pub fn mark_published(&mut self) -> bool {
         let members = self.members.iter_mut().map(|member| &mut member.publication);
         let states = members.chain(self.settings.kinds.iter_mut().map(|kind| &mut kind.publication));
-        let mut is_changed = false;
-        for state in states.filter(|state| **state == i32::from(Publication::Pending)) {
-            (*state, is_changed) = (Publication::Published.into(), true);
-        }
-        is_changed
+        replace_pending(states, Publication::Published)
     }
+
+    /// Marks each pending node as [`Publication::Unverified`], and returns whether there was any.
+    pub fn mark_unverified(&mut self) -> bool {
+        replace_pending(self.members.iter_mut().map(|member| &mut member.publication), Publication::Unverified)
+    }
+}
+
+fn replace_pending<'a>(states: impl Iterator<Item = &'a mut i32>, replacement: Publication) -> bool {
+    let mut is_changed = false;
+    for state in states.filter(|state| **state == i32::from(Publication::Pending)) {
+        (*state, is_changed) = (replacement.into(), true);
+    }
+    is_changed
 }
