@@ -291,14 +291,17 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [An extra column for a power budget was refused](power-budget-column-is-refused.md)
 - [A power loss beside small damage freed a put silently](power-loss-and-damage-hide-a-put.md)
 - [After a power loss, an import missed the last puts and exited with 0](power-loss-hides-puts-from-import.md)
+- [A backup that was published at a new station displaced a robot in service](published-backup-displaces-robot.md)
 - [A published page that clashed with an old backup waited for a pull](published-page-waits-for-pull.md)
 - [A pull discarded undos](pull-discards-undo.md)
+- [A pull renumbered the kinds that 0.3.0 had published](pull-renumbers-released-kinds.md)
 - [An upgrade left intact records in the quarantine, and called them damaged](quarantine-waits-for-second-start.md)
 - [A station's query omitted unreadable hazards under a fresh claim](query-omits-unreadable-hazard.md)
 - [Ranges waited on an open crosslink](ranges-wait-on-open-crosslink.md)
 - [A satellite kept ranges from a station link that was already open](ranges-wait-on-open-station-link.md)
 - [A lease did not end for a robot with rare passes](rare-passes-renew-lease.md)
 - [A passing read error freed intact records](read-errors-free-intact-records.md)
+- [A read-only directory could not be published](read-only-directory-cannot-publish.md)
 - [A station that could not write kept claiming completeness](read-only-station-claims.md)
 - [A readmission revived the receipts of a replaced disk](readmission-revives-receipts.md)
 - [A restored station did not compare state with a readmitted one](readmitted-station-is-not-compared.md)
@@ -312,6 +315,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Four refused pack names stopped all uploads](refused-names-block-uploads.md)
 - [A node refused the only peers that had the manifest which admits them](refused-peer-has-later-manifest.md)
 - [A refused download budget or position took effect](refused-setting-takes-effect.md)
+- [A relayed page of an abandoned directory locked a robot out of a node of 0.3.0](relayed-page-displaces-on-previous-release.md)
 - [0.3.0 against 0.2.0 and the baseline](release-comparison.md)
 - [Local copies were freed during an outage, and their receipts counted](release-during-outage.md)
 - [A removed token passed while the disk was slow](removed-token-on-slow-disk.md)
@@ -404,6 +408,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [The undoing of an old correction's retraction did not reach robots](undone-correction-misses-history.md)
 - [The undo of a revocation never reached a robot whose only peer was revoked](undone-revocation-cuts-off-robot.md)
 - [A lost sole copy raised no alert if its record's head was destroyed](unidentified-loss-raises-no-alert.md)
+- [One failed request to an unlisted peer kept a station catching up until its restart](unlisted-peer-prolongs-catching-up.md)
 - [A pack below the mount point](unmount-during-upload.md)
 - [A robot that was never published enrolled itself, and locked out one in service](unpublished-robot-enrols-itself.md)
 - [An unquoted hexadecimal secret was logged in decimal](unquoted-secret-is-logged-in-decimal.md)
