@@ -112,6 +112,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [An old backup hid the number of a readmission](backup-hides-readmission.md)
 - [A revocation from a backup reverted the areas](backup-reverts-areas.md)
 - [A download budget held back a payload that an intent named](budget-blocks-named-payload.md)
+- [Receipts did not cross a robot with a download budget](budget-stops-relayed-receipts.md)
 - [A download that a put had cancelled never returned on that link](cancelled-download-never-repeats.md)
 - [A capture or an upload evicted a possible last copy](capture-evicts-last-copy.md)
 - [What captures had evicted was downloaded in every cycle, or never again](captures-evict-intents-payloads.md)
@@ -167,6 +168,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A distant correction left no mark](distant-correction-leaves-no-mark.md)
 - [A docked robot never repaired the station that it had supplied](docked-robot-does-not-repair-station.md)
 - [Intact packed copies that were never used again](dropped-packs.md)
+- [An upgraded robot evicts last copies after a revocation with an early cutoff](early-cutoff-exposes-last-copies.md)
 - [An intent for a named area left out the hazards at its edge](edge-of-named-area-is-not-served.md)
 - [Two manifests with one number never met](equal-manifest-numbers.md)
 - [Equal values hid the newest scan](equal-values-hide-newest-scan.md)

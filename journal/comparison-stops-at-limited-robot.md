@@ -9,7 +9,7 @@
 **Fix.** A station that catches up, and awaits a target, says so in its relay request. Robots then carry receipts whatever their share of a pass, and the summaries follow the last of them.
 A robot with a budget states a quarter of what it has left for payloads, and is announced the receipts only if all of them fit in that. Robots store relay requests, so that a restart between two stations does not forget one.
 
-The robot had also judged by its configured budget alone, and took receipts in spite of one that a client had set.
+This concerns a configured budget. Applying it to one that a client has set [stopped receipts](budget-stops-relayed-receipts.md).
 
 **Limits.** The budget is hard, so one whose quarter is below the size of the fleet's live receipts carries none. Nodes of 0.3.0 ignore both new fields.
 

@@ -585,9 +585,11 @@ impl RobotRelay {
             }
             let previous = state.reviewed.replace(inventory.held().clone());
             if previous.is_none() {
+                // This robot may be the only route of receipts to an origin, and stations of 0.3.0 know no other request.
+                let has_configured_budget = context.config.download_budget.bytes_per_day.is_some();
                 let need = RelayNeed {
                     precedes_prefetch: true,
-                    takes_records: state.allowance_bytes.is_none(),
+                    takes_records: state.allowance_bytes.is_none() || !has_configured_budget,
                     max_receipt_bytes: state.allowance_bytes.unwrap_or(0) / RECEIPT_BUDGET_DIVISOR,
                     ..RelayNeed::default()
                 };

@@ -4,6 +4,7 @@ use cairn_model::claim::{ArchiveSummary, Incarnations, PeerSummary};
 use cairn_model::plan::{Contact, ContactPlan};
 
 use super::*;
+use crate::driver::BudgetChange;
 
 fn compare_all_stations([first, second, third]: &mut [Harness; 3]) {
     run_contact(first, second);
@@ -205,6 +206,16 @@ fn restarted_station_compares_through_a_robot_with_a_download_budget() {
 }
 
 #[test]
+fn restarted_station_without_observations_compares_through_a_robot_with_a_download_budget() {
+    let mut stations = [STATION, SECOND_STATION].map(Harness::new);
+    let [restarted, holder] = &mut stations;
+    run_contact(restarted, holder);
+    restarted.restart_node();
+    run_round_trips(&mut create_limited_robot(1 << 30), &mut stations, CYCLE_MS / 4, |_| {});
+    assert!(!stations[0].node.is_catching_up());
+}
+
+#[test]
 fn robot_spends_its_download_budget_only_on_awaited_receipts_that_fit() {
     assert_eq!(compare_through(create_limited_robot(1 << 30), false, |_| {}), (false, 0));
     assert_eq!(compare_through(create_limited_robot(1000), true, |_| {}), (true, 0));
@@ -216,15 +227,18 @@ fn restarted_station_compares_through_passes_of_which_the_receipts_exceed_a_hund
     stations.iter_mut().for_each(|station| station.store_in_custody(0));
     let [restarted, holder] = &mut stations;
     run_contact(restarted, holder);
+    // Otherwise the stream retires, and no receipt has to cross.
+    restarted.store_in_custody(1);
+    run_contact(restarted, holder);
     let mut robot = Harness::new(SECOND_ROBOT);
-    // A pass of this plan carries under 10 KB.
+    // A pass of this plan carries under 3 KB, so not even one receipt fits in a hundredth.
     let contacts = [STATION, SECOND_STATION].map(|node_b| Contact {
         start_at: START,
         end_at: START + 10_000,
         node_a: SECOND_ROBOT,
         node_b,
-        rate_ab_bps: 8000,
-        rate_ba_bps: 8000,
+        rate_ab_bps: 2400,
+        rate_ba_bps: 2400,
         is_half_duplex: false,
         delay_ms: 8.0,
         loss: 0.0,
@@ -236,4 +250,33 @@ fn restarted_station_compares_through_passes_of_which_the_receipts_exceed_a_hund
     stations[0].restart_node();
     run_round_trips(&mut robot, &mut stations, CYCLE_MS / 4, |_| {});
     assert!(!stations[0].node.is_catching_up());
+}
+
+/// Returns whether a station gets the other's receipt through `robot` alone, while neither catches up.
+fn carries_receipt(mut robot: Harness) -> bool {
+    let mut stations = [STATION, SECOND_STATION].map(Harness::new);
+    let [first, second] = &mut stations;
+    run_contact(first, second);
+    stations.iter_mut().for_each(|station| station.store_in_custody(0));
+    // The stream stays live, so that its receipts are kept.
+    stations[0].store_in_custody(1);
+    (0..2).for_each(|_| run_round_trips(&mut robot, &mut stations, CYCLE_MS / 4, |_| {}));
+    stations[0].advance_clock(CYCLE_MS / 4);
+    let mut records = stations[0].entries.values().filter_map(|value| Record::parse(value.clone()).ok());
+    records.any(|record| (record.key.kind, record.key.author) == (RecordKind::RECEIPT, SECOND_STATION))
+}
+
+#[test]
+fn receipts_cross_a_robot_whose_download_budget_a_client_has_set() {
+    let mut robot = Harness::new(SECOND_ROBOT);
+    let change = BudgetChange::Limit { bytes_per_day: 1 << 30 };
+    robot.pass_event(Event::DownloadBudgetChanged { request: 0, change });
+    assert!(carries_receipt(robot));
+}
+
+#[test]
+#[should_panic(expected = "no station learns that the observation is saved")]
+fn receipts_cross_a_robot_with_a_configured_download_budget() {
+    assert!(carries_receipt(Harness::new(SECOND_ROBOT)));
+    assert!(carries_receipt(create_limited_robot(1 << 30)), "no station learns that the observation is saved");
 }

@@ -162,3 +162,15 @@ fn full_robot_admits_a_put_between_the_news_of_two_losses_and_the_first_receipt(
     let put_count = count_admitted_puts(&mut create_robot_with_cache_in_custody());
     assert!(put_count > 0, "a put is refused before the first receipt");
 }
+
+/// The robot's state is the same whether the stations were revoked at their cutoffs, or just now and held these copies.
+#[test]
+#[should_panic(expected = "puts evict the copies that the revoked stations may have held")]
+fn upgraded_robot_keeps_the_last_copies_of_stations_revoked_with_an_early_cutoff() {
+    let mut robot = create_robot_in_old_fleet();
+    cache_items(&mut robot, SATELLITE, 0..20);
+    revoke_stations(&mut robot, START - 30 * CYCLE_MS);
+    robot.entries.remove(&EntryKey::StationLosses.to_bytes());
+    robot.restart_node();
+    assert_eq!(count_admitted_puts(&mut robot), 0, "puts evict the copies that the revoked stations may have held");
+}
