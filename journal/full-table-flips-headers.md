@@ -10,7 +10,7 @@ Any change of the declared zones also lifted the limits that keep trimmed header
 
 **Fix.** At 7/8 of its capacity a table raises those limits and its claims' `since`, as it did, but deletes nothing. It deletes only once
 other headers take it to 15/16. A request asks for at most 1/32 beyond the first mark, so the batches in flight end below the second.
-A change of the declared zones lifts a source's limit only if the headers that its older ones cannot displace take under 5/8.
+A change of scope lifts a source's limit only if [its declared headers would then stay](declined-headers-outlast-intent.md).
 
 **A failed attempt.** Raising only the limits left the earlier claim with its whole history, and answers preferred that to newer ones.
 They were true, but did not say `lacks_history`.

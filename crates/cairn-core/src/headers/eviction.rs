@@ -56,21 +56,26 @@ pub fn select_victims(
     victims
 }
 
-/// Lifts a source's limit for declared zones if the blocks that its older ones cannot displace under `scope` take less
-/// than `max_bytes`. Otherwise the table would fetch those headers only to delete them again.
-pub fn lift_declared_limits(index: &HeaderIndex, scope: &Scope, max_bytes: u64, limits: &mut SourceLimits) {
-    if limits.is_empty() {
+/// Lifts the limit for declared zones of each source that would keep its declared blocks if the table were trimmed under
+/// `scope`, which replaces `previous`. Any other source's older headers would be fetched only to be declined again.
+pub fn lift_declared_limits(
+    index: &HeaderIndex,
+    previous: &Scope,
+    scope: &Scope,
+    capacity_bytes: u64,
+    limits: &mut SourceLimits,
+) {
+    if limits.values().all(|limit| limit.declared.is_none()) {
         return;
     }
-    let (mut requested_bytes, mut speculative_bytes) = (0, BTreeMap::<NodeId, u64>::new());
-    for (key, block) in index.iter_blocks() {
-        let (priority, block_bytes) = (scope.get_block_priority(&block.content), block.content.get_allocated_bytes());
-        requested_bytes += if priority == Priority::Unrequested { 0 } else { block_bytes };
-        if priority == Priority::Speculative {
-            *speculative_bytes.entry(key.stream.source()).or_default() += block_bytes;
-        }
-    }
+    let has_demotion = index
+        .iter_blocks()
+        .any(|(_, block)| scope.get_block_priority(&block.content) < previous.get_block_priority(&block.content));
+    // A deletion leaves 6/8, so that much lifts no limit unless the change has made some block less needed.
+    let kept_bytes = capacity_bytes / 8 * if has_demotion { 6 } else { 5 };
+    let mut expected = SourceLimits::new();
+    select_victims(index, scope, index.allocated_bytes().saturating_sub(kept_bytes), &mut expected);
     for (source, limit) in limits {
-        limit.declared.take_if(|_| requested_bytes - speculative_bytes.get(source).unwrap_or(&0) < max_bytes);
+        limit.declared.take_if(|_| expected.get(source).is_none_or(|expected| expected.declared.is_none()));
     }
 }

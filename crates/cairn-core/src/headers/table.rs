@@ -245,9 +245,7 @@ impl HeaderTable {
     }
 
     pub fn set_scope(&mut self, scope: Scope) {
-        if scope.declared_zones() != self.scope.declared_zones() {
-            lift_declared_limits(&self.index, &scope, self.capacity_bytes / 8 * 5, &mut self.source_limits);
-        }
+        lift_declared_limits(&self.index, &self.scope, &scope, self.capacity_bytes, &mut self.source_limits);
         self.scope = scope;
     }
 
@@ -540,8 +538,10 @@ impl HeaderTable {
         let allocated_bytes = self.index.allocated_bytes();
         if allocated_bytes > self.get_full_bytes() {
             let needs_deletion = allocated_bytes > self.capacity_bytes / 16 * 15;
+            // Between its start and its first pass, a robot requests nothing and cannot tell which blocks it needs.
+            let lacks_scope = matches!(self.claims, Claims::Robot(_)) && self.scope.zones().is_none();
             // A selection sorts every block.
-            if !needs_deletion && allocated_bytes < self.limited_bytes + self.capacity_bytes / 64 {
+            if !needs_deletion && (lacks_scope || allocated_bytes < self.limited_bytes + self.capacity_bytes / 64) {
                 return false;
             }
             let (excess_bytes, previous_limits) =

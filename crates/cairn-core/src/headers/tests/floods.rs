@@ -183,3 +183,52 @@ fn a_change_of_intents_fetches_trimmed_headers_only_if_it_frees_space() {
     assert_eq!([&[0, 1][..], &[0, 2], &[0]].map(&mut count_downloads), [0; 3]);
     assert_eq!(count_downloads(&[5]), older.len());
 }
+
+#[test]
+fn the_limit_of_a_replaced_intent_declines_nothing_for_the_next_one() {
+    // The replaced intent's ground leaves the scope, or stays in the forecast.
+    for predicted_sites in [&[][..], &[1]] {
+        let mut fleet = TestFleet::new();
+        fleet.set_capacity(ROVER, 4000);
+        let mut archive_holes = |source, site, count| {
+            let holes = Vec::from_iter((0..count).map(|_| fleet.create_capture(source, HOLE, site, 0)));
+            holes.iter().for_each(|alias| fleet.store_payload(STATION, *alias, PayloadSource::Upload));
+            holes
+        };
+        let older = archive_holes(SCOUT, 2, 64);
+        archive_holes(SCOUT, 1, 2000);
+        iter_nodes().filter(|source| *source != SCOUT).for_each(|source| _ = archive_holes(source, 0, 500));
+        let mut lacks_history = |declared_sites: &[u32], predicted_sites: &[u32]| {
+            let [declared_tiles, predicted_tiles] =
+                [declared_sites, predicted_sites].map(|sites| sites.iter().copied().map(get_tile).collect());
+            let interest = HeaderInterest { declared_tiles, predicted_tiles, ..HeaderInterest::default() };
+            fleet.get_node(ROVER).exchange.set_interest(interest);
+            fleet.run_pass(STATION, ROVER, 120);
+            let site = declared_sites[declared_sites.len() - 1];
+            fleet.find_completeness(ROVER, site, HOLE).unwrap().lacks_history(None)
+        };
+        assert_eq!([lacks_history(&[0], &[]), lacks_history(&[0, 1], &[])], [false, true]);
+        assert!(!lacks_history(&[0, 2], predicted_sites), "predicted_sites {predicted_sites:?}");
+        assert!(older.iter().all(|alias| fleet.has_header(ROVER, *alias)));
+    }
+}
+
+#[test]
+fn a_restart_costs_a_nearly_full_table_no_history() {
+    let mut fleet = TestFleet::new();
+    fleet.set_capacity(ROVER, 4000);
+    // The table ends between 7/8 and 15/16 full, and the oldest headers are those of the second site.
+    for (site, count, age_ms) in [(1, 2000, 0), (2, 1560, DAY_MS)] {
+        let holes = Vec::from_iter((0..count).map(|_| fleet.create_capture(SCOUT, HOLE, site, age_ms)));
+        holes.iter().for_each(|alias| fleet.store_payload(STATION, *alias, PayloadSource::Upload));
+        fleet.start_stream(SCOUT);
+        fleet.set_interest(ROVER, site, Some(site));
+        fleet.run_pass(STATION, ROVER, 120);
+    }
+    assert_eq!(fleet.get_node(ROVER).headers.len(), 3560);
+    assert!(!fleet.find_completeness(ROVER, 2, HOLE).unwrap().lacks_history(None));
+    fleet.restart_node(ROVER);
+    fleet.get_node(ROVER).exchange.set_spare_bytes(u64::MAX);
+    fleet.run_seconds(10);
+    assert!(!fleet.find_completeness(ROVER, 2, HOLE).unwrap().lacks_history(None), "the restart has raised `since`");
+}

@@ -169,7 +169,7 @@ pub struct TestFleet {
     pub link_bytes: usize,
     messages: BTreeMap<(NodeId, NodeId), VecDeque<Bytes>>,
     /// By robot.
-    next_aliases: [Alias; 2],
+    next_aliases: [Alias; ROLES.len()],
 }
 
 fn create_exchange(
@@ -216,7 +216,10 @@ impl TestFleet {
             traffic: BTreeMap::new(),
             messages: BTreeMap::new(),
             link_bytes: LINK_BYTES,
-            next_aliases: [SCOUT, ROVER].map(|robot| Alias { stream: StreamId::new(robot, 1), sequence: 0 }),
+            next_aliases: std::array::from_fn(|index| Alias {
+                stream: StreamId::new(NodeId(index as u16), 1),
+                sequence: 0,
+            }),
         };
         fleet.set_interest(SCOUT, 0, None);
         fleet.set_interest(ROVER, 0, None);
