@@ -203,6 +203,11 @@ impl Eviction {
         }
     }
 
+    /// Lets queries list and pin the withheld payloads again.
+    pub fn release_withheld(&mut self) {
+        self.withheld = PinSet::default();
+    }
+
     pub fn iter_withheld(&self, now: Timestamp) -> impl Iterator<Item = &AliasSet> {
         self.withheld.iter_groups(now).map(|(_, withheld)| withheld)
     }

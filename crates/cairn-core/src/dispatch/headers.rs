@@ -75,6 +75,10 @@ pub fn handle_tick(services: &mut Services, role: &mut dyn RoleHandler) {
     if services.context.role == Role::Robot && services.inventory.has_header_shortfall() {
         role.handle_inventory_change(services, InventoryChange::CapacityChanged);
     }
+    // A shortfall can also end without those payloads, as when a download that had reserved space becomes evictable.
+    if services.inventory.get_shortfall_bytes(0) == 0 {
+        services.eviction.release_withheld();
+    }
     let Services { context, inventory, records, headers, .. } = services;
     headers.handle_tick(inventory.held(), context.now);
     for peer in headers.poll_history_peers(context.now) {

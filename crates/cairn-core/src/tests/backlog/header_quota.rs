@@ -97,3 +97,21 @@ fn headers_fit_in_the_quota_at_once_after_a_query_has_listed_the_whole_cache() {
     let health = robot.node.build_health();
     assert!(health.used_bytes <= health.capacity_bytes, "the robot is over its quota");
 }
+
+#[test]
+fn queries_list_withheld_payloads_again_once_the_headers_fit() {
+    let (mut robot, cache) = fill_robot(true);
+    robot.advance_clock(10_000);
+    assert!(!robot.node.list_pending_deletions().is_empty());
+    let capacity_bytes = get_capacity_bytes(robot.config.storage_bytes);
+    robot.pass_event(Event::CapacityChanged { capacity_bytes: 2 * capacity_bytes });
+    robot.advance_clock(1000);
+    assert!(robot.node.list_pending_deletions().is_empty());
+
+    // Their new pins count.
+    robot.advance_clock(60_000);
+    robot.pass_event(Event::Pinned { aliases: cache });
+    robot.pass_event(Event::CapacityChanged { capacity_bytes });
+    (0..120).for_each(|_| robot.advance_clock(1000));
+    assert_eq!(robot.node.get_status().counters.evicted_count, 0);
+}
