@@ -217,8 +217,8 @@ impl Store {
         Ok(insertion.into_change())
     }
 
-    /// Returns the whole payloads in `tiles` that lie in no retracted period, and the corrections of those, unless the
-    /// table has them already.
+    /// Returns the whole payloads in `tiles` that lie in no retracted period, and the corrections of those and of the
+    /// table's headers there, unless the table has them already.
     fn collect_history(&self, tiles: &[Tile], fleet: &Fleet, result: &mut WrittenHeaders) -> Result<AliasSet> {
         let region = Region { tiles: tiles.iter().map(|tile| (*tile, CellMask::FULL)).collect() };
         let is_retracted = |item: &Item| {
@@ -235,7 +235,9 @@ impl Store {
         // This many newer summaries leave the rest no value.
         split_excess(&mut summaries);
         let mut aliases: AliasSet = headers.iter().chain(&summaries).map(|item| item.alias).collect();
-        let id_prefixes = headers.iter().chain(&summaries).map(|item| item.id_prefix);
+        // A header whose payload has not arrived stays in the table for longer than its archived correction.
+        let mut id_prefixes = self.list_header_prefixes(&region)?;
+        id_prefixes.extend(headers.iter().chain(&summaries).map(|item| item.id_prefix));
         // The undoing of an id's retraction repeats no copy, so retracted corrections are copied too.
         let no_retractions = Retractions::default();
         for correction in self.read_index(|connection| find_corrections(connection, id_prefixes, &no_retractions))? {

@@ -12,7 +12,7 @@ use cairn_model::query_area::{Clipper, Matcher, QueryArea};
 use rustc_hash::FxHashSet;
 
 use crate::error::Result;
-use crate::index::item_row::ItemRow;
+use crate::index::item_row::{ItemRow, decode_id_prefix, get_item_bytes};
 use crate::index::tiles::{Holding, list_search_keys};
 use crate::store::Store;
 
@@ -43,6 +43,22 @@ impl Store {
                 }
             }
             Ok(items)
+        })
+    }
+
+    /// Returns the id prefixes of the table's headers that touch a cell of `region`, and of some others, with repeats.
+    pub(crate) fn list_header_prefixes(&self, region: &Region) -> Result<Vec<u64>> {
+        let keys = list_search_keys(region, self.volume().get_fleet().model.resolution);
+        self.read_index(|connection| {
+            let sql = format!("SELECT item FROM {} WHERE tile = ?", Holding::Header.get_table_name());
+            let (mut statement, mut prefixes) = (connection.prepare_cached(&sql)?, Vec::new());
+            for key in &keys {
+                let mut rows = statement.query([key.0 as i64])?;
+                while let Some(row) = rows.next()? {
+                    prefixes.push(decode_id_prefix(get_item_bytes(row)?)?);
+                }
+            }
+            Ok(prefixes)
         })
     }
 

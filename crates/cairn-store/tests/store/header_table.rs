@@ -176,6 +176,18 @@ fn a_copy_of_history_has_a_correction_whose_id_is_retracted() {
 }
 
 #[test]
+fn a_copy_of_history_has_the_correction_of_a_header_without_a_payload() {
+    let (disk, hazard) = (Disk::new(STATION), Sample::new(0, 100));
+    let mut metadata = Metadata { supersedes: vec![hazard.envelope.id()], ..create_metadata(1) };
+    metadata.position.lat_e7 += 2_000_000;
+    let store = disk.open_store();
+    receive_envelopes(&store, [&hazard.envelope.as_bytes()[..]]);
+    receive_sample(&store, &Sample::with_metadata(64, 100, metadata)).unwrap();
+    let written = write_headers(&store, HeaderWrite::CopyTiles { tiles: vec![get_cell().split().0] });
+    assert_eq!(written.headers, [get_key(64).to_word(1)]);
+}
+
+#[test]
 fn a_copied_header_outlives_its_payload() {
     let disk = Disk::new(SATELLITE);
     let store = open_store(&disk);
