@@ -17,6 +17,7 @@ The planner recognizes the area by its cells with or without that margin, so its
 
 **Cost.** A summary grows from about 18 bytes to about 26, and by 8 for each vertex of an outline. An intent for a named area also
 downloads scans up to about 200 m outside it. The simulator models neither, and the effect on recall was not measured.
+A table is charged three times a summary's size, so by that formula a robot's 160 MB hold about 100,000 scans with outlines of 64 vertices.
 
 **Still open.** A strip that is narrower than a cell can cross an area without covering a cell within that margin. `known` counts it,
 but no intent fetches it: `an_intent_brings_a_line_that_covers_no_cell_near_its_ground` is expected to fail. Two fixes were judged from

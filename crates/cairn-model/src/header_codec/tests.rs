@@ -154,6 +154,23 @@ fn a_summary_restores_its_outline_and_refuses_one_beyond_its_radius() {
     assert_eq!(decode_part(&Part { footprints: footprints.into(), ..part }).unwrap_err().field, "radius_m");
 }
 
+/// A robot lists only the summaries in the zones that it requests, so it gets one that it files elsewhere at each request.
+#[test]
+#[should_panic(expected = "release 0.3.0 files the summary under another zone")]
+fn the_summary_of_a_thin_line_has_one_zone_with_and_without_its_footprint() {
+    let (mut fleet, disc) = (create_fleet(), create_metadata(0));
+    fleet.model.kinds[0].is_distinct = false;
+    for step in 1..40 {
+        let end = Position { lon_e7: disc.position.lon_e7 + 40_000 * step, ..disc.position };
+        let outline = Some(crate::footprint::Outline::Line { vertices: vec![disc.position, end], width_mm: 0 });
+        let line = sign_envelope(0, Metadata { outline, radius_mm: 9_000_000, ..disc.clone() });
+        let (summary, resolution) = (Summary::from_envelope(&line, &fleet).unwrap(), fleet.model.resolution);
+        let [relayed_zone, zone] = [remove_id_suffix(&summary), summary]
+            .map(|summary| crate::zone::Zone::for_cells(&summary.compute_touched_cells(resolution), resolution));
+        assert_eq!(relayed_zone, zone, "release 0.3.0 files the summary under another zone");
+    }
+}
+
 fn generate_metadata() -> impl Strategy<Value = Metadata> {
     let numbers = (0..4_000_000_000_000_i64, -89.0..89.0, -180.0..180.0, 0.0..21.5_f64, 1..=1_000_000_000_u32);
     let texts = (prop_oneof![Just(DEFAULT_MEDIA_TYPE), Just("image/png")], r#"(\{"depth":[1-9]{1,3}\})?"#, 0..2_usize);

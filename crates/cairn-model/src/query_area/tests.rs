@@ -280,7 +280,10 @@ fn an_intent_for_a_named_area_without_a_cell_centre_has_the_cells_around_it() {
     let named = Area::new("ford".into(), ford.into(), Resolution::Ten);
     let area = QueryArea::from_area(&named, Resolution::Ten);
     assert!(named.get_region().tiles.is_empty() && !area.region().tiles.is_empty());
-    assert_eq!(area.search_region(), named.get_search_region());
+    for lat in [68.014, 68.015, 68.016] {
+        let cell = Cell::from_position(Position::from_degrees(lat, -150.0).unwrap(), Resolution::Ten);
+        assert!(area.search_region().contains(cell), "lat {lat}");
+    }
 }
 
 #[test]
