@@ -162,6 +162,8 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Ground outside a searched view looked clear](dashboard-unsearched-ground-looks-clear.md)
 - [A station awaited a payload, and did not name its holder](dead-holder-is-not-named.md)
 - [A stop forgot `declare-lost`](declared-loss-is-forgotten.md)
+- [A table that had been full declined the older hazards of later intents](declined-headers-outlast-intent.md)
+- [A robot with free space declined all that a pass offered](declines-idle-pass.md)
 - [A polygon without area was empty in GeoParquet](degenerate-footprint-in-geoparquet.md)
 - [A dialer closed a slow link whose confirmation was on its way](dialer-drops-slow-handshake.md)
 - [A robot that had lost its index could not be revoked](displaced-robot-cannot-be-revoked.md)
@@ -265,6 +267,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Void receipts counted after an old backup with a clock set back](old-backup-with-slow-clock.md)
 - [Robots did not relay old captures](old-capture-is-not-relayed.md)
 - [The link of the previous contact starved the next dial](old-link-starves-next-dial.md)
+- [An old pending hazard lost its mark](old-pending-hazard-loses-mark.md)
 - [A cut-off station's old report raised a critical alert](old-report-raises-nothing-saved.md)
 - [One old summary withheld the history of every kind](old-summary-blocks-history.md)
 - [A robot refused captures although a station held its whole cache](one-receipt-leaves-store-in-custody.md)
@@ -330,6 +333,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A restart made a station forget what it had lost](restart-forgets-missing-observation.md)
 - [A restarted station forgot which old headers it had left out](restart-forgets-omitted-history.md)
 - [A restart forgot the address of a host name](restart-forgets-resolved-address.md)
+- [A restart cost a nearly full table its history](restart-limits-full-table.md)
 - [A restart reset the replication lag](restart-resets-replication-lag.md)
 - [A restart or one error ended the wait for newer packs](restart-skips-unchecked-packs.md)
 - [A satellite that restarted often kept an upload that it could not deliver](restarting-carrier-keeps-upload.md)
@@ -401,6 +405,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A retraction that an old backup superseded did not spread](superseded-page-does-not-spread.md)
 - [A superseded scan kept a robot from getting the valid one](superseded-scan-blocks-replacement.md)
 - [A thin footprint across the antimeridian was empty in GeoParquet](thin-footprint-across-antimeridian.md)
+- [A robot of 0.3.0 gets the summaries of thin scans at each request (open)](thin-summaries-repeat-for-previous-release.md)
 - [A title with a year was refused as a data row](title-is-taken-for-data.md)
 - [A watch kept its slot after its client had closed a TLS connection](tls-close-leaves-watch-running.md)
 - [A put stored other bytes than its client meant](transfer-coding-is-stored.md)
@@ -434,6 +439,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A watch missed an entry that returned when a chain of corrections broke](watch-misses-broken-correction-chain.md)
 - [A watch without a cursor skipped changes when it was retried](watch-retry-skips-changes.md)
 - [A wiped station was taken for a new one](wipe-looks-like-new-station.md)
+- [Answers listed payloads as pending that were on board and stayed there](withholding-outlasts-shortfall.md)
 - [Two nodes with a working path never linked](working-path-never-links.md)
 - [A write error inside a payload was ignored](write-error-inside-payload.md)
 - [A zeroed segment went unreported when the index was lost too](zeroed-segment-without-index.md)
