@@ -41,6 +41,8 @@ struct SentInventory {
 pub struct Carrier {
     /// What the satellite carries towards the stations and has not yet sent to one.
     undelivered: AliasSet,
+    /// What could not be read for a transfer. Its leases are not renewed, so that robots try another carrier.
+    read_failures: AliasSet,
     delivered_count: u64,
     /// The size of `undelivered` at the start of the last contact with a station.
     backlog_count: u64,
@@ -96,9 +98,15 @@ impl Carrier {
         self.undelivered.insert(alias);
     }
 
+    pub fn record_failed_read(&mut self, alias: Alias) {
+        self.undelivered.insert(alias);
+        self.read_failures.insert(alias);
+    }
+
     /// Forgets payloads that were released, evicted or lost.
     pub fn remove_undelivered(&mut self, aliases: &AliasSet) {
         self.undelivered.remove_all(aliases);
+        self.read_failures.remove_all(aliases);
     }
 
     /// Notes that a station holds, or is being sent, `alias`. Returns whether the entry should be written now.
@@ -129,7 +137,9 @@ impl Carrier {
             _ => self.undelivered.clone(),
         };
         let mut by_robot: BTreeMap<NodeId, AliasSet> = BTreeMap::new();
-        for (stream, sequences) in overdue.intersection(inventory.custody()).iter_streams() {
+        for (stream, sequences) in
+            overdue.intersection(inventory.custody()).difference(&self.read_failures).iter_streams()
+        {
             by_robot.entry(stream.source()).or_default().insert_stream(stream, sequences.clone());
         }
         by_robot
