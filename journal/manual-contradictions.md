@@ -8,10 +8,13 @@ Otherwise the wrong page was corrected.
 | Contradiction | Result | Why |
 | --- | --- | --- |
 | An answer "says how old it is", but `complete_through` can be null | Restored | Every answer has its entries' ages and the last contact. No node can know what it lacks before a station has told it, so a null there is the true statement. |
-| Clocks "affect only efficiency", but can postdate `complete_through` | Restored, with that exception | A node whose clock and all its peers' are ahead by the same amount sees exactly what it would see at that later time. Receipts and custody depend on no clock since [the ancestry errs towards void](record-order.md). |
+| Clocks "affect only efficiency", but can postdate `complete_through` | Restored, with that exception | A node whose clock and all its peers' are ahead by the same amount sees exactly what it would see at that later time. Receipts and an origin's custody depend on no clock since [the ancestry errs towards void](old-backup-with-slow-clock.md). |
 | Copies that are no longer saved return to custody, but a robot may evict them | Restored for the origin's copy and for possible last copies | After one station's loss, a robot's whole cache can be copies that another station still holds. Custody of all of them would refuse new captures, which have no copy at all, so both promises cannot hold on a full disk. |
 | A station that catches up "still signs receipts", but not before it has met a peer | The rule that withholds receipts stands | It is the one that protects data. A receipt can only leave over a link, so waiting for one costs nothing. |
 | The order is class and score, or class, deadline and score | The page without deadlines was wrong | It concerns neither data nor answers. A deadline is how a payload that an intent names, or a last copy, gets the highest rank in its class. |
+
+A reviewer, a model, confirmed these by reading, with two limits. A copy with one valid receipt may be the last too, and a capture can displace it, so I8 names the copies that no station is known to hold.
+And a holder's clock does decide how long a station's loss counts for others' cached copies, and which captures it includes. Nobody has shown that this is unavoidable, or that it loses one, so I9 stands.
 
 The other twelve were wrong or incomplete statements of behaviour that no promise opposes.
 
