@@ -61,7 +61,7 @@ impl Cluster {
             for &time_s in &times_s {
                 self.sleep_until(time_s).await;
                 let (cluster, id, faults) = (self.clone(), node.get_id(), faults.clone());
-                let apply = move || apply_faults(cluster.get_node_by_id(id), &faults, time_s);
+                let apply = move || apply_faults(&cluster, cluster.get_node_by_id(id), &faults, time_s);
                 if tokio::task::spawn_blocking(apply).await?? {
                     node.start().await?;
                 }
@@ -83,11 +83,18 @@ impl Cluster {
 }
 
 /// Performs the blocking steps that are due at `time_s`. Returns whether the node must now be started.
-fn apply_faults(node: &ClusterNode, faults: &[Fault], time_s: f64) -> Result<bool> {
+fn apply_faults(cluster: &Cluster, node: &ClusterNode, faults: &[Fault], time_s: f64) -> Result<bool> {
     if let Some((_, name)) = faults.iter().filter_map(get_snapshot).find(|snapshot| snapshot.0 == time_s) {
         node.save_snapshot(&name)?;
     }
     for fault in faults.iter().filter(|fault| fault.start_s == time_s) {
+        let inspect_data = || {
+            if let Some(inspect) = cluster.inspect_replaced_data.as_ref().filter(|_| fault.erases_writes()) {
+                node.kill();
+                inspect(node);
+            }
+        };
+        inspect_data();
         match (fault.kind, get_snapshot(fault)) {
             (_, Some((_, name))) => node.restore_snapshot(&name)?,
             (FaultKind::Kill, _) => node.kill(),
@@ -96,6 +103,7 @@ fn apply_faults(node: &ClusterNode, faults: &[Fault], time_s: f64) -> Result<boo
             (FaultKind::Corrupt { payload_count }, _) => drop(node.corrupt_payloads(payload_count as usize)?),
             _ => {}
         }
+        inspect_data();
     }
     let mut active_faults = faults.iter().filter(|fault| fault.get_period().contains(&time_s));
     let get_offset_s = |fault: &Fault| if let FaultKind::ClockSkew { offset_s } = fault.kind { offset_s } else { 0.0 };

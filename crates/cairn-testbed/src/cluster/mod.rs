@@ -59,6 +59,8 @@ const CLOCK_START_DELAY_PER_NODE: Duration = Duration::from_millis(1);
 /// An emulator socket, a port reservation and client connections.
 const OPEN_FILES_PER_NODE: u64 = 4;
 
+pub type DataInspector = Arc<dyn Fn(&ClusterNode) + Send + Sync>;
+
 #[derive(Clone)]
 pub struct ClusterOptions {
     /// The `cairn` program.
@@ -78,6 +80,8 @@ pub struct ClusterOptions {
     pub published_contacts: Option<Vec<ContactRow>>,
     /// Edits each node's configuration before it is saved.
     pub configure_node: Arc<dyn Fn(&mut Config) + Send + Sync>,
+    /// Called with the killed node just before a wipe or rollback replaces its data, and again just after.
+    pub inspect_replaced_data: Option<DataInspector>,
     /// Set by [`Self::for_host`] if this host runs only some of the nodes.
     pub host: Option<HostShare>,
 }
@@ -93,6 +97,7 @@ impl ClusterOptions {
             seed: 1,
             started_nodes: None,
             is_traced: false,
+            inspect_replaced_data: None,
             published_contacts: None,
             configure_node: Arc::new(|_| {}),
             host: None,
@@ -136,6 +141,7 @@ pub struct Cluster {
     clock: ScenarioClock,
     answer_sender: broadcast::Sender<(u32, Arc<Answer>)>,
     log: Arc<HostLog>,
+    inspect_replaced_data: Option<DataInspector>,
     /// The scenario time until which an earlier launcher ran this host's share.
     interrupted_s: Option<f64>,
     /// The scenario time from which this launcher runs it.
@@ -210,6 +216,7 @@ impl Cluster {
             clock,
             answer_sender,
             log,
+            inspect_replaced_data: options.inspect_replaced_data.clone(),
             interrupted_s,
             ready_s,
             directory,

@@ -1,8 +1,10 @@
 //! Whole scenarios on real processes.
 
+use std::sync::{Arc, mpsc};
+
 use cairn_model::fleet::NodeId;
 use cairn_node::event_log::NodeEvent;
-use cairn_testbed::cluster::{Cluster, ClusterOptions, build_demo_scenario};
+use cairn_testbed::cluster::{Cluster, ClusterNode, ClusterOptions, build_demo_scenario};
 use cairn_testbed::run::PutStatus;
 use cairn_testbed::scenario::{Fault, FaultKind};
 use cairn_testbed::simulator::{SimulationOptions, simulate_scenario};
@@ -52,19 +54,18 @@ async fn each_fault_takes_effect_and_every_promise_holds() {
     ];
     scenario.faults =
         faults.map(|(name, start_s, end_s, kind)| Fault { start_s, end_s, node: find_node(name), kind }).into();
-    let cluster = Cluster::start(scenario.clone(), build_options()).await.unwrap();
-    let count_payloads = async |name, time_s| {
-        cluster.sleep_until(time_s).await;
-        cluster.get_node(name).list_intact_ids().unwrap().len()
+    let (count_sender, count_receiver) = mpsc::channel();
+    let count_payloads = move |node: &ClusterNode| {
+        count_sender.send((node.get_name().to_owned(), node.list_intact_ids().unwrap().len())).unwrap()
     };
-    let (outcome, before_wipe, after_wipe, before_rollback, after_rollback) = tokio::join!(
-        cluster.run_scenario(),
-        count_payloads("station-0", 520.0),
-        count_payloads("station-0", 585.0),
-        count_payloads("satellite-1", 580.0),
-        count_payloads("satellite-1", 619.0),
-    );
-    let outcome = outcome.unwrap();
+    let options = ClusterOptions { inspect_replaced_data: Some(Arc::new(count_payloads)), ..build_options() };
+    let cluster = Cluster::start(scenario.clone(), options).await.unwrap();
+    let outcome = cluster.run_scenario().await.unwrap();
+    let mut counts = Vec::from_iter(count_receiver.try_iter());
+    counts.sort_by(|left, right| left.0.cmp(&right.0));
+    let [(_, before_rollback), (_, after_rollback), (_, before_wipe), (_, after_wipe)] = counts[..] else {
+        panic!("expected two counts of satellite-1 and two of station-0: {counts:?}")
+    };
     assert!(outcome.is_valid(), "{outcome}");
     assert!(before_wipe > 0 && after_wipe == 0, "{before_wipe} payloads before the wipe, {after_wipe} after");
     assert!((1..before_rollback).contains(&after_rollback), "{before_rollback} before, {after_rollback} after");
