@@ -88,6 +88,7 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 ## Testing, measurement and the rest
 
 - [The independent audit](audit.md)
+- [The checks that were loosened, judged again](loosened-checks.md)
 - [The baseline](baseline.md)
 - [The benchmarks as of release 0.2.0](benchmarks-0.2.0.md)
 - [Measuring release 0.3.0, and its open failures](measurements-0.3.0.md)
@@ -111,6 +112,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [An accelerated cluster of 100 robots missed the 20 s](accelerated-cluster-misses-first-payloads.md)
 - [An old backup hid the number of a readmission](backup-hides-readmission.md)
 - [A revocation from a backup reverted the areas](backup-reverts-areas.md)
+- [A clock that stepped forward and back cost the rest of a pass](brief-clock-step-idles-pass.md)
 - [A download budget held back a payload that an intent named](budget-blocks-named-payload.md)
 - [Receipts did not cross a robot with a download budget](budget-stops-relayed-receipts.md)
 - [A download that a put had cancelled never returned on that link](cancelled-download-never-repeats.md)
@@ -129,6 +131,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A corrected clock confirmed an intent that no station had heard of](clock-correction-confirms-intent.md)
 - [A step back of the clock extended a dead satellite's lease](clock-step-extends-renewed-lease.md)
 - [The correction of a clock renewed the download budget](clock-step-renews-budget.md)
+- [A test of the cluster read a disk while a fault replaced it](cluster-test-races-rollback.md)
 - [Losses in percent were read as shares, and similar columns were ignored](column-name-is-misread.md)
 - [A restarted station never compared through a robot with a budget or short passes](comparison-stops-at-limited-robot.md)
 - [A carrier that could not deliver kept an upload for ever](confirmation-is-not-progress.md)
@@ -161,6 +164,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [The dashboard rounded large integers in properties](dashboard-rounds-properties.md)
 - [Ground outside a searched view looked clear](dashboard-unsearched-ground-looks-clear.md)
 - [A station awaited a payload, and did not name its holder](dead-holder-is-not-named.md)
+- [Small satellites serve no intent while a station stays dead](dead-station-starves-intents.md)
 - [A stop forgot `declare-lost`](declared-loss-is-forgotten.md)
 - [A table that had been full declined the older hazards of later intents](declined-headers-outlast-intent.md)
 - [A robot with free space declined all that a pass offered](declines-idle-pass.md)
@@ -424,6 +428,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A log pipe that nobody read stopped all links](unread-log-pipe-stops-saving.md)
 - [One unreadable put made every query of its area fail](unreadable-put-fails-all-queries.md)
 - [One unreadable put made a robot's listing and export fail](unreadable-put-fails-listing.md)
+- [A satellite whose reads failed kept uploads from other carriers](unreadable-satellite-renews-leases.md)
 - [An unreadable scan hid a robot's own hazards](unreadable-scan-hides-own-hazards.md)
 - [A passing read error left a false loss in the status](unreadable-zeros-stay-listed-as-lost.md)
 - [A peer whose writes failed kept every put from all other links](unwritable-peer-blocks-uploads.md)

@@ -75,8 +75,21 @@ def check_answer_counts(history: History) -> Verdicts:
         yield is_consistent and not answer["truncated"], (survey.node, survey.start_s, answer["coverage"])
 
 
+def compute_unnoticed_lead_s(history: History, node: str, survey: Exchange) -> float:
+    """Returns the lead that the surveyed node still has, or whose correction `node` may have missed while stopped."""
+    stopped_s = sum(stop.end_s - stop.start_s for stop in history.list_faults(node, 0, survey.end_s, STOP_FAULTS))
+    leads_s = []
+    for skew in history.list_faults(node, 0, survey.end_s + SKEW_DELAY_S, ("clock_skew",)):
+        lead_s = max(0, skew.value or 0)
+        if node == survey.node and skew.end_s + SKEW_DELAY_S >= survey.start_s:
+            leads_s.append(lead_s)
+        elif history.list_faults(node, skew.start_s, skew.end_s + SKEW_DELAY_S, STOP_FAULTS):
+            leads_s.append(min(lead_s, stopped_s + CLOCK_TOLERANCE_S))
+    return sum(leads_s)
+
+
 def compute_undetected_lead_s(history: History, station: str, survey: Exchange) -> float:
-    """Returns by how much `complete_through` may be late: the station's clock was ahead, and its peer's too."""
+    """Returns by how much `complete_through` may be late: the clocks of the station and a satellite were ahead."""
     if station == survey.node:
         return sum(max(0, skew_s) for skew_s in list_skews_s(history, station, survey.start_s, survey.end_s))
     shared_leads_s = [
@@ -85,7 +98,8 @@ def compute_undetected_lead_s(history: History, station: str, survey: Exchange) 
         for satellite in SATELLITES
         for skew_s in list_skews_s(history, satellite, fault.start_s, fault.end_s)
     ]
-    return max([0, *shared_leads_s])
+    unnoticed_s = max(compute_unnoticed_lead_s(history, node, survey) for node in (survey.node, *SATELLITES))
+    return min(max([0, *shared_leads_s]), unnoticed_s)
 
 
 def check_complete_through(history: History) -> Verdicts:

@@ -181,9 +181,11 @@ fn check_recovery(input: &Input<'_>, verdict: &mut Verdict) {
 /// Returns the latest time from which the working contacts of `station` can still bring it `volume_bytes`.
 fn find_latest_recovery_start(input: &Input<'_>, station: NodeId, volume_bytes: f64) -> Time {
     let end = Time::from_seconds(input.scenario.settings.duration_s);
-    // A station that can never read again cannot find out what it has lost.
+    // A station that can never read again cannot detect corruption. It knows of other losses without a read.
+    let faults = input.availability.get_faults(station);
+    let has_corruption = faults.iter().any(|fault| matches!(fault.kind, FaultKind::Corrupt { .. }));
     let is_unreadable = |fault: &&Fault| fault.kind == FaultKind::ReadError && fault.end_s.is_none();
-    let read_error = input.availability.get_faults(station).iter().copied().find(is_unreadable);
+    let read_error = faults.iter().copied().find(is_unreadable).filter(|_| has_corruption);
     let end = read_error.map_or(end, |fault| Time::from_seconds(fault.start_s));
     if volume_bytes == 0.0 {
         return end;

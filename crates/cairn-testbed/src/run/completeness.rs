@@ -7,6 +7,10 @@ use super::history::NodeRecorder;
 use super::{Answer, Mismatch, MismatchKind, StatedCompleteness, Time};
 use crate::scenario::FaultKind;
 
+/// The backward steps of its clock that a node may miss, according to docs/headers.md. The second adds to its outage.
+const MAX_UNNOTICED_STEP_S: f64 = 10.0;
+const MAX_UNNOTICED_STEP_AFTER_OUTAGE_S: f64 = 120.0;
+
 /// Returns, for each false statement in `answer`, a mismatch that names one observation that it should have listed.
 pub(super) fn list_false_statements(facts: Facts<'_>, recorders: &[NodeRecorder], answer: &Answer) -> Vec<Mismatch> {
     let scenario = facts.scenario;
@@ -20,7 +24,8 @@ pub(super) fn list_false_statements(facts: Facts<'_>, recorders: &[NodeRecorder]
         let observation = match station {
             None => None,
             Some(station) => {
-                let margin_s = facts.settings.get_tolerance_s() + compute_undetectable_skew_s(facts, station);
+                let margin_s =
+                    facts.settings.get_tolerance_s() + compute_undetectable_skew_s(facts, station, visit.robot, time_s);
                 let was_held = |index: u32| {
                     [statement.through_s, statement.through_s - margin_s]
                         .into_iter()
@@ -42,18 +47,37 @@ pub(super) fn list_false_statements(facts: Facts<'_>, recorders: &[NodeRecorder]
     answer.completeness.iter().filter_map(find_mismatch).collect()
 }
 
-/// Returns how far `complete_through` may be ahead of the true time. A node corrects it by the difference between the
-/// sender's clock and its own, so the error is at most what the station's clock and another share.
-fn compute_undetectable_skew_s(facts: Facts<'_>, station: NodeId) -> f64 {
-    let compute_lead_s = |node| {
-        let offsets_s = facts.availability.get_faults(node).iter().map(|fault| match fault.kind {
-            FaultKind::ClockSkew { offset_s } => offset_s.max(0.0),
-            _ => 0.0,
+/// Returns how far `complete_through` may be ahead of the true time in an answer of `robot` at `time_s`. A node corrects it
+/// by the difference between the sender's clock and its own, and drops it when its clock steps back. So the error is at
+/// most what the station's clock shared with the robot's present one, or with one whose correction its node missed.
+fn compute_undetectable_skew_s(facts: Facts<'_>, station: NodeId, robot: NodeId, time_s: f64) -> f64 {
+    let iter_leads = |node| {
+        facts.availability.get_faults(node).iter().filter_map(move |fault| match fault.kind {
+            FaultKind::ClockSkew { offset_s } if offset_s > 0.0 && fault.start_s <= time_s => {
+                Some((fault.get_period(), offset_s))
+            }
+            _ => None,
+        })
+    };
+    let compute_unnoticed_s = |node: NodeId| {
+        let faults = facts.availability.get_faults(node).iter();
+        let outages = faults.filter(|fault| fault.stops_node() || matches!(fault.kind, FaultKind::DiskFull { .. }));
+        let outages = outages.map(|fault| fault.get_period());
+        let outage_s: f64 = outages.clone().map(|outage| outage.end - outage.start).sum();
+        let leads_s = iter_leads(node).map(|(period, lead_s)| {
+            if node == robot && period.contains(&time_s) {
+                lead_s
+            } else if outages.clone().any(|outage| outage.start <= period.end && period.start <= outage.end) {
+                lead_s.min(outage_s + MAX_UNNOTICED_STEP_AFTER_OUTAGE_S)
+            } else {
+                lead_s.min(MAX_UNNOTICED_STEP_S)
+            }
         });
-        offsets_s.sum::<f64>()
+        leads_s.sum::<f64>()
     };
     let others = facts.scenario.iter_nodes().filter(|node| facts.scenario.get_role(*node) != Role::Station);
-    compute_lead_s(station).min(others.map(compute_lead_s).fold(0.0, f64::max))
+    let station_lead_s: f64 = iter_leads(station).map(|(_, lead_s)| lead_s).sum();
+    station_lead_s.min(others.map(compute_unnoticed_s).fold(0.0, f64::max))
 }
 
 /// Returns whether the node of `recorder` had the header or the payload of `observation` at `time_s`.

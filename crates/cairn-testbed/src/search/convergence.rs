@@ -5,7 +5,7 @@ use roaring::{MultiOps, RoaringBitmap};
 
 use super::Finding;
 use super::permanent::is_disabled;
-use crate::scenario::{FaultKind, Scenario};
+use crate::scenario::{Fault, FaultKind, Scenario};
 use crate::simulator::{NodeSummary, Simulation};
 
 /// Returns a finding for each node that has not converged. Nodes that a permanent fault disables are left out.
@@ -42,7 +42,9 @@ pub fn list_divergences(scenario: &Scenario, simulation: &Simulation) -> Vec<Fin
         // The status does not name a linked station, although that may be unable to read the only copy.
         let has_only_copy = |station: NodeId| {
             let NodeSummary { status, intact, .. } = &simulation.nodes[station.index()];
-            status.is_some() && !intact.is_subset(&surviving)
+            let is_unreadable =
+                |fault: &Fault| (fault.node, fault.kind, fault.end_s) == (station, FaultKind::ReadError, None);
+            status.is_some() && scenario.faults.iter().any(is_unreadable) && !intact.is_subset(&surviving)
         };
         let is_waiting = !status.awaited_stations.is_empty() || scenario.iter_role(Role::Station).any(has_only_copy);
         let awaits_only_dead = is_waiting && status.awaited_stations.iter().all(is_dead);

@@ -37,7 +37,9 @@ pub fn is_disabled(scenario: &Scenario, node: NodeId) -> bool {
     let is_cut = |peer| iter_faults().any(|fault| fault.kind == FaultKind::LinkDown { peer: Some(peer) });
     iter_faults()
         .any(|fault| fault.stops_node() || matches!(fault.kind, FaultKind::DiskFull { .. } | FaultKind::ReadError))
-        || (scenario.get_role(node) == Role::Satellite && list_downlink_peers(scenario, node).all(is_cut))
+        || (scenario.get_role(node) == Role::Satellite
+            && iter_faults().next().is_some()
+            && list_downlink_peers(scenario, node).all(is_cut))
 }
 
 /// Returns whether two stations remain without `removed` and the disabled nodes, and every other node still

@@ -65,6 +65,23 @@ fn complete_through_is_false_if_the_station_held_an_unlisted_header() {
 }
 
 #[test]
+fn shared_clock_lead_excuses_complete_through_only_until_a_node_could_notice_its_correction() {
+    for (faults, is_excused) in [
+        ("0,2000,clock_skew,rover,,100", true),
+        ("0,800,clock_skew,rover,,100", false),
+        ("0,800,clock_skew,rover,,100\n750,850,kill,rover,,", true),
+        ("0,800,clock_skew,rover,,100\n850,950,kill,rover,,", false),
+        ("1500,2000,clock_skew,rover,,100", false),
+        ("0,2000,clock_skew,relay,,100", false),
+        ("0,500,clock_skew,relay,,100\n450,550,pause,relay,,", true),
+    ] {
+        let faults = format!("0,1000,clock_skew,north,,100\n{faults}");
+        let expected_rules: &[_] = if is_excused { &[] } else { &[FALSE_COMPLETENESS] };
+        assert_violations(&finish_history(create_history(&[add_fault(&faults)]), &[], -1.0..390.0), expected_rules);
+    }
+}
+
+#[test]
 fn the_trace_must_explain_each_header() {
     assert_violations(&finish_history(create_history(&[]), &[0], -1.0..390.0), &["header listed before received"]);
     let mut builder = create_history(&[]);

@@ -89,6 +89,17 @@ fn recovery_after_a_wipe_keeps_the_promise() {
 }
 
 #[test]
+fn station_that_cannot_read_need_not_repair_corruption_but_must_recover_from_a_wipe() {
+    for (loss, is_violation) in [("2000,2010,wipe,south,,", true), ("2000,,corrupt,south,,1", false)] {
+        let edits = [add_fault("1900,,read_error,south,,"), add_fault(loss)];
+        let mut builder = HistoryBuilder::with_replicated_observation(&edits);
+        builder.contents[SOUTH.index()].clear();
+        let (scenario, run) = builder.finish_with_answer(&[]);
+        assert_eq!(check_run(&scenario, &run).promises[&Promise::NeverLost].is_kept(), !is_violation, "{loss}");
+    }
+}
+
+#[test]
 fn simultaneous_loss_of_every_copy_is_reported_but_beyond_the_promise() {
     let faults = ["scout", "rover", "relay", "north", "south", "island"].map(|node| format!("2000,2010,wipe,{node},,"));
     let mut builder = HistoryBuilder::with_replicated_observation(&[add_fault(&faults.join("\n"))]);

@@ -93,6 +93,26 @@ fn idle_station_is_ready_unless_another_station_delivers() {
 }
 
 #[test]
+fn arriving_ranges_excuse_an_idle_station_only_until_they_stop() {
+    for (first_station, range_period_s, range_count, expected) in [
+        (ISLAND, 15.0, 39, None),
+        (ISLAND, 15.0, 3, Some(345.0)),
+        (ISLAND, 21.0, 28, Some(321.0)),
+        (NORTH, 15.0, 39, Some(300.0)),
+    ] {
+        let mut builder = HistoryBuilder::new(&[]);
+        builder.store_observation(300.0, first_station, 0);
+        builder.store_observation(303.0, NORTH, 0);
+        for number in 1..=range_count {
+            let time_s = 300.0 + range_period_s * f64::from(number);
+            builder.get_recorder(SOUTH).record_stored(time_s, 0, false, StorageClass::Custody);
+        }
+        builder.store_observation(900.0, SOUTH, 0);
+        assert_eq!(compute_ready_s(builder, NORTH_SOUTH, NORTH), expected, "{range_count} ranges");
+    }
+}
+
+#[test]
 fn idle_satellite_is_ready_for_a_declared_intent() {
     let cases = [
         (add_fault(""), "utility", Some(600.0)),

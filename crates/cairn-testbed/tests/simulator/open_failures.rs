@@ -4,7 +4,7 @@ use std::path::Path;
 
 use cairn_testbed::check::{OVERDUE_LOSS_RULE, RESIDUAL_DEADLINE_RULE};
 use cairn_testbed::scenario::Scenario;
-use cairn_testbed::search::Trial;
+use cairn_testbed::search::{Stressor, Trial, generate_trial};
 use cairn_testbed::simulator::{Simulation, SimulationOptions, simulate_scenario};
 use rayon::prelude::*;
 
@@ -23,6 +23,16 @@ fn observations_take_a_route_that_has_room_through_full_small_stores() {
         violations.into_iter().find(|violation| violation.rule == RESIDUAL_DEADLINE_RULE)
     });
     assert!(violation.is_none(), "observations are late although a route had room: {violation:?}");
+}
+
+#[test]
+#[should_panic(expected = "an intent is starved beside a dead station")]
+fn small_satellites_serve_intents_while_a_station_stays_dead() {
+    let violation = [244, 233, 316].into_iter().find_map(|seed| {
+        let trial = generate_trial(seed, &[Stressor::PermanentFaults, Stressor::CombinedFaults]);
+        trial.find_violations(None).into_iter().find(|violation| violation.rule.starts_with("intent starved"))
+    });
+    assert!(violation.is_none(), "an intent is starved beside a dead station: {violation:?}");
 }
 
 fn simulate_regression(name: &str, seed: u64) -> (Scenario, Simulation) {

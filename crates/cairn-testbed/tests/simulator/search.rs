@@ -5,6 +5,7 @@ use std::mem::discriminant;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
+use cairn_model::fleet::Role;
 use cairn_testbed::check::{REPLICATION_DEADLINE_RULE, RESIDUAL_DEADLINE_RULE, ROUTED_LOSS_RULE};
 use cairn_testbed::scenario::{FaultKind, Scenario};
 use cairn_testbed::search::{Stressor, Trial, Violation, generate_trial, search_faults};
@@ -30,6 +31,19 @@ const ENDLESS_STRESSORS: [Stressor; 3] =
 fn forty_seeds_with_stressors_have_no_violation() {
     let stressors = Stressor::value_variants().iter().copied().filter(|stressor| !ENDLESS_STRESSORS.contains(stressor));
     assert_eq!(search_seeds(0..40, &Vec::from_iter(stressors)), []);
+}
+
+/// `open_failures.rs` has the test of starved intents, which seed 19 shows.
+#[test]
+fn forty_seeds_with_endless_faults_have_no_violation_but_starved_intents() {
+    let mut violations = search_seeds(0..40, &ENDLESS_STRESSORS);
+    let has_disabled_station = |seed| {
+        let scenario = generate_trial(seed, &ENDLESS_STRESSORS).scenario;
+        scenario.faults.iter().any(|fault| fault.end_s.is_none() && scenario.get_role(fault.node) == Role::Station)
+    };
+    violations
+        .retain(|violation| !(violation.rule.starts_with("intent starved") && has_disabled_station(violation.seed)));
+    assert_eq!(violations, []);
 }
 
 /// Each directory is named by the seed of its run. journal/fault-search.md says what each found.

@@ -129,7 +129,8 @@ async fn shares_survive_a_crash_and_a_lost_disk_and_merge_into_one_run() {
     let (actual, expected) =
         (list_statuses(1, 0.0..740.0), [PutStatus::Accepted, PutStatus::Unknown, PutStatus::Down, PutStatus::Accepted]);
     assert!(actual.ends_with(&expected), "{actual:?}");
-    assert!(!list_statuses(4, 200.0..390.0).contains(&PutStatus::Accepted));
+    let statuses = list_statuses(4, 200.0..390.0);
+    assert!(!statuses.contains(&PutStatus::Accepted) && statuses.ends_with(&[PutStatus::Down]), "{statuses:?}");
     assert_eq!(list_statuses(4, 500.0..740.0), [PutStatus::Accepted]);
     assert!(run.outcomes.iter().filter(|outcome| outcome.released != Time::NEVER).count() > 50);
     assert!(run.answers.iter().any(|answer| answer.observations.len() > 10));

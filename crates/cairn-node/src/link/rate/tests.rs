@@ -117,7 +117,7 @@ fn unpublished_loss_delay_and_jitter_do_not_lower_the_rate() {
         let mut model = Model::new(PUBLISHED_RATE, seed);
         for (loss, rtt_ms, jitter_ms) in [(0.2, 30, 0), (0.1, 600, 0), (0.1, 30, 200), (0.2, 2000, 0), (0.0, 30, 0)] {
             let load = model.measure_load(Conditions { loss, rtt_ms, jitter_ms, ..CLEAN }, 60);
-            check_load(&load, 0.97, 0.97..1.001);
+            check_load(&load, 0.985, 0.985..1.001);
         }
         check_load(&model.measure_load(Conditions { loss: 0.35, rtt_ms: 2000, ..CLEAN }, 60), 0.85, 0.85..1.001);
     }
