@@ -7,7 +7,9 @@
 **Cause.** A grant takes its space before its bytes arrive, so a store that accepts uploads always has megabytes unused. Any smaller victim had room. [The rank](relay-eviction.md) chose victims mostly by age.
 
 **Fix.** With fewer than 1,024 needed copies, an upload first evicts the one whose size most exceeds the bytes that are over two cycles newer, which rule B does not count. A full robot keeps copies in the same order.
-Uploads also leave four fifths of a satellite, but at most 32 MiB, to those copies. A link's first upload is exempt, for promise 4 and so that a large payload cannot starve, and so are last copies and named payloads.
+
+**Undone.** For an hour, uploads also left four fifths of a satellite, but at most 32 MiB, to those copies, except a link's first upload, last copies and named payloads.
+That [lost last copies](needed-share-refuses-last-copies.md) and [stopped large uploads](needed-copies-stop-uploads.md). The figures below that mention sparing or a share, and those of "What remains", include it.
 
 The sample is the 13 failing scenarios and 329626, at six run seeds each. All rows but the first have the fixes of the same day for robots' passes.
 
@@ -35,5 +37,4 @@ Late runs of that scenario fell from 4 to 2 of 60 with this change alone. Over a
 26073 passes because of a correction of the checker. In the runs that we traced, a first upload, or a station's grants for older copies, evicted a copy for which the store then had room.
 Evicting only when bytes arrive would remove that, and needs a store that overcommits.
 
-**Tests.** `large_needed_copy_is_evicted_before_small_ones_that_are_under_two_cycles_newer`, `upload_evicts_much_newer_needed_copies_before_a_larger_old_one` and
-`only_the_first_upload_of_a_link_displaces_needed_copies_from_four_fifths_of_a_satellite`, in `cairn-core/src/tests/eviction/relays.rs`.
+**Tests.** `large_needed_copy_is_evicted_before_small_ones_that_are_under_two_cycles_newer` and `upload_evicts_much_newer_needed_copies_before_a_larger_old_one`, in `cairn-core/src/tests/eviction/relays.rs`.

@@ -4,7 +4,6 @@ use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::message::{Offer, OfferEntry};
-use cairn_model::storage::get_allocated_bytes;
 use cairn_model::transfer::TransferClass;
 
 use crate::admission::eviction::{MIN_BATCHED_COUNT, Tier, Victim};
@@ -19,11 +18,6 @@ use crate::timer::Timer;
 
 /// A satellite relays for this long after a relay request or an offer in the replication class, to the stations that it meets as soon.
 const RELAY_CYCLES: i64 = 8;
-
-/// Uploads leave this share of the capacity to the copies that a station needs, those at risk included.
-const NEEDED_SHARE: f64 = 0.8;
-/// The limit of that share. Grants leave the same few megabytes unused in a larger store, where the share would only delay saving.
-const MAX_NEEDED_BYTES: u64 = 32 << 20;
 
 /// Returns the old members of `cache` whose streams have no receipt here. Stations announce every live receipt to a
 /// satellite that relays, so they have retired those streams, and all hold them. No receipt would end their protection.
@@ -50,27 +44,13 @@ pub fn spare_endangered(ranked: &mut Vec<Victim>, max_bytes: u64) {
     });
 }
 
-/// Returns the space that uploads leave to needed copies. Their origins can wait, and a saved observation has a deadline.
-pub fn get_needed_share_bytes(inventory: &Inventory, at_risk: &AliasSet) -> u64 {
-    let at_risk_bytes = inventory.iter_items(at_risk).map(|item| get_allocated_bytes(item.size_bytes)).sum();
-    ((NEEDED_SHARE * inventory.capacity_bytes() as f64) as u64).min(MAX_NEEDED_BYTES).saturating_sub(at_risk_bytes)
-}
-
-/// Orders the needed copies of `ranked` for an upload, if they are few, and removes the last of them, up to `max_bytes`.
-pub fn rank_for_upload(context: &Context, ranked: &mut Vec<Victim>, max_bytes: u64) {
+/// Orders the needed copies of `ranked` for an upload, if they are few.
+pub fn rank_for_upload(context: &Context, ranked: &mut [Victim]) {
     let start = ranked.iter().take_while(|victim| victim.relay_rank.is_none()).count();
     let end = start + ranked[start..].iter().take_while(|victim| victim.relay_rank.is_some()).count();
-    if end - start >= MIN_BATCHED_COUNT {
-        return;
+    if end - start < MIN_BATCHED_COUNT {
+        sort_by_excess(context, &mut ranked[start..end], |victim| (victim.captured_at, victim.size_bytes));
     }
-    sort_by_excess(context, &mut ranked[start..end], |victim| (victim.captured_at, victim.size_bytes));
-    let mut spared_bytes = 0;
-    let is_spared = |victim: &&Victim| {
-        spared_bytes += get_allocated_bytes(victim.size_bytes);
-        spared_bytes <= max_bytes
-    };
-    let spared_count = ranked[start..end].iter().rev().take_while(is_spared).count();
-    ranked.drain(end - spared_count..end);
 }
 
 /// Returns whether `offer` has only deliveries that score too little to be sent for a predicted area.

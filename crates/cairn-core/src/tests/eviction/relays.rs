@@ -152,17 +152,17 @@ fn upload_evicts_much_newer_needed_copies_before_a_larger_old_one() {
 }
 
 #[test]
-fn only_the_first_upload_of_a_link_displaces_needed_copies_from_four_fifths_of_a_satellite() {
+fn upload_above_a_fifth_of_a_satellite_displaces_needed_copies_after_a_small_one() {
     let mut satellite = configure_small_node(Harness::new(SATELLITE).config, ROBOT);
     request_relays(&mut satellite, ROBOT);
     (0..20).for_each(|sequence| satellite.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(STATION)));
-    let mut upload = |sequence, is_first| {
-        if is_first {
-            satellite.reopen_link(ROBOT, 0);
-        }
-        let is_granted = offer_item(&mut satellite, ROBOT, sequence, TransferClass::Archive) == OfferStatus::Granted;
-        is_granted.then(|| satellite.store_in_custody(sequence)).is_some()
-    };
-    assert_eq!((20..40).take_while(|sequence| upload(*sequence, false)).count(), 4);
-    assert!(upload(40, true));
+    assert_eq!(offer_item(&mut satellite, ROBOT, 20, TransferClass::Archive), OfferStatus::Granted);
+    satellite.store_in_custody(20);
+    let size_bytes = 6 * SIZE_BYTES;
+    let entry = OfferEntry::new(create_alias(21), size_bytes, &(0..size_bytes), TransferClass::Archive);
+    satellite.sent.clear();
+    satellite.pass_message(ROBOT, Message::Offer(Offer { entries: vec![entry], ..Offer::default() }));
+    let is_grant =
+        |message: &Message| matches!(message, Message::Reply(reply) if reply.statuses().eq([OfferStatus::Granted]));
+    assert!(satellite.sent.iter().any(is_grant));
 }
