@@ -206,6 +206,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A full robot of 0.1.0 did not upgrade by itself](full-robot-of-first-release-cannot-upgrade.md)
 - [A full robot downloaded the same large payloads in every pass](full-robot-repeats-large-downloads.md)
 - [A full satellite refused or evicted the payloads that an intent names](full-satellite-delays-named-payloads.md)
+- [A station with a full table claims a history that it has deleted (open)](full-station-table-hides-pending-hazard.md)
 - [A full table stored headers that its next write deleted](full-table-flips-headers.md)
 - [A correction that is dated in the future hid a hazard](future-correction-hides-hazard.md)
 - [Ground without a cell centre had full recall, and its intent was never served](ground-without-cell-centre.md)
@@ -259,6 +260,8 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A robot that could not write kept its claim after an undone retraction](marks-outlive-undone-retraction.md)
 - [A station that lost a segment file raised no alert](missing-segment-raises-no-alert.md)
 - [A mount hid the packs of a stopped station](mount-hides-packs-of-stopped-station.md)
+- [A small satellite never took a large upload](needed-copies-stop-uploads.md)
+- [A satellite kept its space for relayed copies, and refused last copies](needed-share-refuses-last-copies.md)
 - [A station panicked when a neighbour stopped](neighbor-restart-panics-station.md)
 - [Deep `properties` made answers and exports unreadable](nested-properties-stop-exports.md)
 - [A station with a new disk admits a robot that was revoked before](new-disk-admits-revoked-robot.md)
@@ -272,6 +275,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Robots did not relay old captures](old-capture-is-not-relayed.md)
 - [The link of the previous contact starved the next dial](old-link-starves-next-dial.md)
 - [An old pending hazard lost its mark](old-pending-hazard-loses-mark.md)
+- [A new disk never gets a hazard that has been pending for over 8 days (open)](old-pending-hazard-misses-new-disk.md)
 - [A cut-off station's old report raised a critical alert](old-report-raises-nothing-saved.md)
 - [One old summary withheld the history of every kind](old-summary-blocks-history.md)
 - [A robot refused captures although a station held its whole cache](one-receipt-leaves-store-in-custody.md)
@@ -382,6 +386,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A scan of another kind hid a terrain scan](scan-hidden-by-other-kind.md)
 - [A robot that ran two hours a day was not scrubbed weekly](scrub-follows-uptime.md)
 - [A second loss of a repaired payload was not announced](second-loss-is-not-announced.md)
+- [The second of two overlapping passes idles on a small robot (open)](second-pass-idles-on-small-robot.md)
 - [A claim kept a shared clock lead after the clocks were corrected](shared-clock-lead-postdates-claim.md)
 - [A silent or slow archive](silent-archive.md)
 - [A robot with two links sent a station neither its last copy nor anything else](simultaneous-links-withhold-last-copy.md)
@@ -419,6 +424,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [The undoing of an old correction's retraction did not reach robots](undone-correction-misses-history.md)
 - [The undo of a revocation never reached a robot whose only peer was revoked](undone-revocation-cuts-off-robot.md)
 - [A lost sole copy raised no alert if its record's head was destroyed](unidentified-loss-raises-no-alert.md)
+- [A station that awaits an unlisted peer still gives claims (open)](unlisted-peer-leaves-claims-on.md)
 - [One failed request to an unlisted peer kept a station catching up until its restart](unlisted-peer-prolongs-catching-up.md)
 - [A pack below the mount point](unmount-during-upload.md)
 - [A robot that was never published enrolled itself, and locked out one in service](unpublished-robot-enrols-itself.md)

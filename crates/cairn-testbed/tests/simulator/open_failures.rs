@@ -4,25 +4,37 @@ use std::path::Path;
 
 use cairn_testbed::check::{OVERDUE_LOSS_RULE, RESIDUAL_DEADLINE_RULE};
 use cairn_testbed::scenario::Scenario;
-use cairn_testbed::search::{Stressor, Trial, generate_trial};
+use cairn_testbed::search::{Stressor, Trial, Violation, generate_trial};
 use cairn_testbed::simulator::{Simulation, SimulationOptions, simulate_scenario};
 use rayon::prelude::*;
 
-/// Only a few runs are late, and any change of the core changes which, so this searches the run seeds of each scenario.
-#[test]
-#[should_panic(expected = "observations are late although a route had room")]
-fn observations_take_a_route_that_has_room_through_full_small_stores() {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/open_failures/late-relays");
+/// Returns a violation of `rule` in the scenarios of `group`. Only a few runs have one, and any change of the core changes
+/// which, so this searches the run seeds of each scenario.
+fn find_violation(group: &str, rule: &str) -> Option<Violation> {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/open_failures").join(group);
     let mut runs = Vec::new();
     for directory in root.read_dir().unwrap().map(|entry| entry.unwrap().path()) {
         let original_seed: u64 = directory.file_name().unwrap().to_str().unwrap().parse().unwrap();
         runs.extend((1..=20).chain([original_seed]).map(|seed| (directory.clone(), seed)));
     }
-    let violation = runs.par_iter().with_max_len(1).find_map_any(|(directory, seed)| {
+    runs.par_iter().with_max_len(1).find_map_any(|(directory, seed)| {
         let violations = Trial { seed: *seed, scenario: Scenario::load(directory).unwrap() }.find_violations(None);
-        violations.into_iter().find(|violation| violation.rule == RESIDUAL_DEADLINE_RULE)
-    });
+        violations.into_iter().find(|violation| violation.rule == rule)
+    })
+}
+
+#[test]
+#[should_panic(expected = "observations are late although a route had room")]
+fn observations_take_a_route_that_has_room_through_full_small_stores() {
+    let violation = find_violation("late-relays", RESIDUAL_DEADLINE_RULE);
     assert!(violation.is_none(), "observations are late although a route had room: {violation:?}");
+}
+
+#[test]
+#[should_panic(expected = "the second pass starts late")]
+fn second_of_two_overlapping_passes_starts_in_time_on_a_small_robot() {
+    let violation = find_violation("overlapping-passes", "first payload after 20 s");
+    assert!(violation.is_none(), "the second pass starts late: {violation:?}");
 }
 
 #[test]
