@@ -424,7 +424,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [The undoing of an old correction's retraction did not reach robots](undone-correction-misses-history.md)
 - [The undo of a revocation never reached a robot whose only peer was revoked](undone-revocation-cuts-off-robot.md)
 - [A lost sole copy raised no alert if its record's head was destroyed](unidentified-loss-raises-no-alert.md)
-- [A station that awaits an unlisted peer still gives claims (open)](unlisted-peer-leaves-claims-on.md)
+- [A station that awaits an unlisted peer still gave claims](unlisted-peer-leaves-claims-on.md)
 - [One failed request to an unlisted peer kept a station catching up until its restart](unlisted-peer-prolongs-catching-up.md)
 - [A pack below the mount point](unmount-during-upload.md)
 - [A robot that was never published enrolled itself, and locked out one in service](unpublished-robot-enrols-itself.md)

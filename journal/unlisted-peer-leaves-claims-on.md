@@ -1,4 +1,4 @@
-# A station that awaits an unlisted peer still gives claims (open)
+# A station that awaits an unlisted peer still gave claims
 
 Found by a tester of the fixes, a model, on real processes. It passes without its trigger.
 
@@ -6,6 +6,8 @@ Found by a tester of the fixes, a model, on real processes. It passes without it
 
 **Cause, from the code.** The list of unlisted peers, which 7bce9ac added, is only in the driver's snapshot. The core decides claims by its own reasons for catching up.
 
-**Fix.** None has been tried.
+**Fix.** The driver tells the core whether it has unlisted peers, and the core then issues no claim, as for any other catching up.
 
-**Test.** `tests/cases/unlisted_peer_leaves_claims_on.py` is expected to fail.
+**Test.** `tests/cases/unlisted_peer_leaves_claims_on.py`, which failed without the fix.
+
+**Cost.** By reading: robots get no new claim from that station until its manifest lists the peer, or the operator publishes.

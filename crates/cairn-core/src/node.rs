@@ -55,6 +55,7 @@ pub struct Node {
     /// Whether the clock differed from the peers' in the last health record.
     has_reported_clock_difference: bool,
     driver_report: Option<DriverReport>,
+    has_unlisted_peers: bool,
 }
 
 impl Node {
@@ -84,6 +85,7 @@ impl Node {
             health_timer: Timer::default(),
             has_reported_clock_difference: false,
             driver_report: None,
+            has_unlisted_peers: false,
         }
     }
 
@@ -198,7 +200,8 @@ impl Node {
         for link in services.links.drain_modified() {
             services.counters.control_bytes_sent += link.flush(now, is_stored, actions);
         }
-        headers::poll_actions(services, self.role.get_archive().is_some_and(Archive::is_catching_up), actions);
+        let is_catching_up = self.has_unlisted_peers || self.role.get_archive().is_some_and(Archive::is_catching_up);
+        headers::poll_actions(services, is_catching_up, actions);
     }
 
     /// Appends the next transfers to `peer` until their sizes reach `credit_bytes`; the last may exceed it.
@@ -235,6 +238,11 @@ impl Node {
     /// The constant-time form of [`Status::is_catching_up`].
     pub fn is_catching_up(&self) -> bool {
         self.role.get_archive().is_some_and(Archive::is_catching_up)
+    }
+
+    /// Notes whether this station has refused a peer that its manifest may wrongly lack. It issues no claim meanwhile.
+    pub fn set_unlisted_peers(&mut self, has_unlisted_peers: bool) {
+        self.has_unlisted_peers = has_unlisted_peers;
     }
 
     /// Makes a station catch up until it has compared state with `station`, which its manifest had lacked.

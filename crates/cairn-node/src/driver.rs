@@ -312,6 +312,7 @@ impl Driver {
                 self.node.await_station(peer);
             }
         }
+        self.node.set_unlisted_peers(!peers.is_empty());
         self.update_snapshot(|snapshot, _| snapshot.unlisted_peers = peers);
     }
 
