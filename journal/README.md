@@ -116,6 +116,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A download budget held back a payload that an intent named](budget-blocks-named-payload.md)
 - [Receipts did not cross a robot with a download budget](budget-stops-relayed-receipts.md)
 - [A download that a put had cancelled never returned on that link](cancelled-download-never-repeats.md)
+- [A capture displaces the second copy of an observation that one station holds (open)](capture-displaces-second-copy.md)
 - [A capture or an upload evicted a possible last copy](capture-evicts-last-copy.md)
 - [What captures had evicted was downloaded in every cycle, or never again](captures-evict-intents-payloads.md)
 - [A carrier did not upload a handover on a link that was already open](carrier-leaves-open-uplink-idle.md)
@@ -334,6 +335,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A removed token passed while the disk was slow](removed-token-on-slow-disk.md)
 - [Two kinds with one index](renumbered-kinds.md)
 - [A link that reopened at once sent the verified prefix again](reopened-link-repeats-prefix.md)
+- [Reordering sometimes halves a link's goodput (open)](reordering-halves-goodput.md)
 - [A robot with a small cache downloaded the same payloads without end](repeated-intent-downloads-for-ever.md)
 - [A put that was repeated after its eviction counted twice](repeated-put-counts-twice.md)
 - [A node whose executable was replaced could not restart itself](replaced-executable-prevents-restart.md)
