@@ -37,7 +37,7 @@ pub struct GenerateOptions {
     /// Station count
     #[arg(long, help_heading = "Fleet", default_value_t = 12, value_parser = parse_within(2..=200_usize))]
     pub stations: usize,
-    /// TLE or OMM JSON file [default: a Walker star at 780 km]
+    /// TLE file, or OMM as JSON, XML, KVN or CSV [default: a Walker star at 780 km]
     #[arg(long, help_heading = "Fleet", value_name = "FILE")]
     pub orbits: Option<PathBuf>,
     /// Storage of each robot

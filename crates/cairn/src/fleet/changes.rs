@@ -26,8 +26,9 @@ pub enum Change {
     Add(AddArguments),
     /// End a lost node's links; its history is kept
     Revoke {
+        /// The node to revoke
         name: String,
-        /// Time from which its observations leave all rankings
+        /// Its captures from this time on leave all answers: RFC 3339, or a date. For a station, give the present time
         #[arg(long, value_parser = parse_time, required_unless_present = "undo")]
         cutoff: Option<Timestamp>,
         /// Accept a cutoff more than a day in the future, and the loss of a robot's only planned peer
@@ -39,14 +40,20 @@ pub enum Change {
     },
     /// Issue a new key and certificate for a node
     ReplaceKey {
+        /// The node whose key to replace
         name: String,
         /// Return to the previous key, which the node still has
         #[arg(long)]
         undo: bool,
     },
     /// Change the IP:PORT or HOST:PORT at which peers dial a node
-    SetAddress { name: String, address: LinkAddress },
-    /// Remove bad observations from all rankings; nothing is deleted
+    SetAddress {
+        /// The node whose address to change
+        name: String,
+        /// The new UDP IP:PORT or HOST:PORT
+        address: LinkAddress,
+    },
+    /// Remove bad observations from all answers; nothing is deleted
     Retract(RetractArguments),
     /// Add or change kinds, or replace the areas
     Update(SettingsFiles),

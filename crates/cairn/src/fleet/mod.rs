@@ -77,7 +77,10 @@ enum Command {
     /// Bring the operator's directory up to date from a station, such as after restoring a backup
     Pull(Connection),
     /// On a node: prepare the data directory on a new or replaced disk
-    InitDisk { bundle_directory: PathBuf },
+    InitDisk {
+        /// The node's bundle, whose node.toml names the data directory
+        bundle_directory: PathBuf,
+    },
 }
 
 #[derive(clap::Args)]

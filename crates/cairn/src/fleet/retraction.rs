@@ -35,7 +35,7 @@ pub struct RetractArguments {
     /// Accept an --until more than a day in the future
     #[arg(long)]
     force: bool,
-    /// Return the observations to the rankings
+    /// Return the observations to the answers
     #[arg(long)]
     undo: bool,
     /// Count the observations that this covers in a station's archive, and change nothing

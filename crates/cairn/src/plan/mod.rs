@@ -27,6 +27,7 @@ pub enum Command {
     Choose(ChooseArguments),
     /// Convert an ION or HDTN contact plan
     Import {
+        /// The plan to convert
         file: PathBuf,
         /// The contacts.csv to write
         #[arg(long, value_name = "FILE")]
