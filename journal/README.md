@@ -106,7 +106,7 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 
 ## Bugs
 
-Each says who found it, how it showed, its cause, its fix and its test.
+Each says who found it, how it showed, its cause, its fix and its test. The testers, reviewers and developers are models.
 
 - [Abandoned dials jammed a slow link for good](abandoned-dials-jam-slow-link.md)
 - [An accelerated cluster of 100 robots missed the 20 s](accelerated-cluster-misses-first-payloads.md)

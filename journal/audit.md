@@ -144,7 +144,7 @@ It covers the changes since the release, 75d6e7e, and added the eight checks of 
 | **A watch never reported a new hazard whose payload was marked for eviction.** It skipped the payload as deleted, and the header because a payload row existed. | b4fb88e, seeds 703 and 704: 5 of 2,115 watches, all on the 7 MB robot. | The scan treats such a payload as absent. None since. |
 | **Two nodes that both dialed closed each other's connection, again and again,** for up to a whole pass. | c156cae, upgrading with seed 701: 10 of 73 passes had no upload in 20 s, and one had 50 connections. The old launcher omits a node from its own `emulation.peers`, so upgraded nodes took themselves for dialers. Two manifests that disagree on an address could do the same. | b5acb71 keeps one link. The audit also completes that table, and then the same seed and build had 0 of 73. |
 | **A robot spent a small budget on payloads, and then heard of no hazard that day.** Since ef35d6d, headers had to leave more of a budget below about 130 MB than payloads did. | f37fa95, seeds 708 and 709, with 8 MB: `complete_through` stopped after 5 and 30 minutes. | Payloads leave twice what headers must. Both seeds pass. Budgets over 267 MB are unaffected. |
-| **Open: a station kept reporting `newest_age_s` 0.** | 2032094, upgrading with seed 710: 13 answers of one station and area, to the end of the run. A robot on 75d6e7e had put a hazard there that was dated a day ahead, while a satellite and two other stations had wrong clocks. Presumably the station had no confirmed time at the arrival, and corrects nothing later. | Not fixed. |
+| **Open: a station kept reporting `newest_age_s` 0.** | 2032094, upgrading with seed 710: 13 answers of one station and area, to the end of the run. A robot on 75d6e7e had put a hazard there that was dated a day ahead, while a satellite and two other stations had wrong clocks. Presumably the station had no confirmed time at the arrival, and corrects nothing later. | Not fixed then. Since 0.3.0, an observation has only its signed time, and one in the future has no age. |
 | **One equally wrong peer ages a robot's whole store for good.** A step discards the votes, so the next peer makes a majority of two. | 680d161, seed 702: a robot and a satellite were both 400 days behind. The robot's right captures stayed 400 days old after both clocks were corrected. | It is within the manual's limit on clocks, which `ages` now follows. |
 
 Three parts of the audit were wrong, and each was corrected against the recorded runs.

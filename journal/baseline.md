@@ -31,7 +31,7 @@ the 2,297 saved observations.
 | `b0439a2` | The demo and two cluster tests missed the 20 s limit on an overloaded machine, and the disk filled during the real-input run. |
 
 Both of the first two predate prediction from heading, and gave 0.916 to 0.917 on `small`. Comparisons in docs/benchmarks.md that name
-`95db913` were made while it was the candidate. So the baseline already contains most of this round's planner and speed work.
+`95db913` were made while it was the candidate. So the baseline already contains most of the work on the planner and on speed.
 
 ## Commit `4e8cbf2` against the baseline
 

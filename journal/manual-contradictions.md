@@ -16,6 +16,25 @@ Otherwise the wrong page was corrected.
 A reviewer, a model, confirmed these by reading, with two limits. A copy with one valid receipt may be the last too, and a capture can displace it, so I8 names the copies that no station is known to hold.
 And a holder's clock does decide how long a station's loss counts for others' cached copies, and which captures it includes. Nobody has shown that this is unavoidable, or that it loses one, so I9 stands.
 
-The other twelve were wrong or incomplete statements of behaviour that no promise opposes.
+The other twelve were wrong or incomplete statements of behaviour that no promise opposes:
 
-**Test.** None: these are sentences.
+| Subject | The manual says |
+| --- | --- |
+| How long a listed payload stays | 3 s, and two minutes against ordinary cache. A download survives its eviction. |
+| When `complete_through` can be too late | The guarantee stands. The checker's page says that its rule is looser, and why. |
+| What "saved" means | Two stations have synced it. Nodes report that once they have the receipts. |
+| How many seeds of the fault search fail | Only the benchmarks give a count. |
+| Clusters that missed the 20 s | They are among the README's limits and known issues, to which the guarantees refer. |
+| Figures for late replication, and two workloads | The replication page promises no figures. The generator lists `slow-backbone`, and cannot make `stranded`. |
+| A lost index | It needs nothing; only a new disk needs `init-disk`. |
+| When a correction clears the ROS mask | As soon as the node has its header |
+| When a robot may be shut down | Once a report from after its last capture shows nothing unsaved |
+| How long alerts wait | As deploy/alerts.yml does |
+| Control traffic above a download budget | It is never refused, so a scenario needs a budget well above it. |
+| How soon receipts return | Rounds take seconds in a small fleet, and 2 minutes in a large one. |
+
+**Following the pages.** For 0.4.0, a developer, a model, ran the tutorial and the how-tos in a fresh clone, on a development build, and sent about 50 requests at the API's stated limits.
+The ROS page's installation lacked `pyproj`, so the bridge did not start; the tests install the package with pip, which hid that.
+The API page did not say that the OpenAPI document needs a token, and the formats lacked `archive.json`. The systemd steps, S3, `ros2 run`, the fuzzers and the release packages were not run.
+
+**Test.** None for the sentences. `tests/test_tutorial.py` runs the tutorial.

@@ -8,7 +8,7 @@ Found by the regression test of 141123, in the simulator, at run seed 5, right a
 
 **Wrong guesses.** The urgent announcement of losses, which had landed just before, and the withdrawal of replicated relays.
 
-**Fix.** The share is gone. A flag in the offer, by which the robot marked its last copies, was written and dropped: a tester had meanwhile found that the share also [stops large uploads](needed-copies-stop-uploads.md),
+**Fix.** The share is gone. A flag in the offer, by which the robot marked its last copies, was written and dropped: a tester, a model, had meanwhile found that the share also [stops large uploads](needed-copies-stop-uploads.md),
 and that needed a third exemption. Its only gain was less lateness on very small satellites.
 
 **Test.** `silent_remaining_station_causes_no_violation_at_any_run_seed`, which failed with the share.
