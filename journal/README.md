@@ -207,7 +207,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A full robot of 0.1.0 did not upgrade by itself](full-robot-of-first-release-cannot-upgrade.md)
 - [A full robot downloaded the same large payloads in every pass](full-robot-repeats-large-downloads.md)
 - [A full satellite refused or evicted the payloads that an intent names](full-satellite-delays-named-payloads.md)
-- [A station with a full table claims a history that it has deleted (open)](full-station-table-hides-pending-hazard.md)
+- [A station with a full table claimed a history that it had deleted](full-station-table-hides-pending-hazard.md)
 - [A full table stored headers that its next write deleted](full-table-flips-headers.md)
 - [A correction that is dated in the future hid a hazard](future-correction-hides-hazard.md)
 - [Ground without a cell centre had full recall, and its intent was never served](ground-without-cell-centre.md)
@@ -276,7 +276,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [Robots did not relay old captures](old-capture-is-not-relayed.md)
 - [The link of the previous contact starved the next dial](old-link-starves-next-dial.md)
 - [An old pending hazard lost its mark](old-pending-hazard-loses-mark.md)
-- [A new disk never gets a hazard that has been pending for over 8 days (open)](old-pending-hazard-misses-new-disk.md)
+- [A new disk never got a hazard that had been pending for over 8 days](old-pending-hazard-misses-new-disk.md)
 - [A cut-off station's old report raised a critical alert](old-report-raises-nothing-saved.md)
 - [One old summary withheld the history of every kind](old-summary-blocks-history.md)
 - [A robot refused captures although a station held its whole cache](one-receipt-leaves-store-in-custody.md)

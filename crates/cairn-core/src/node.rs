@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::completeness::HeaderExtent;
 use cairn_model::fix::Fix;
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::item::Item;
@@ -238,6 +239,12 @@ impl Node {
     /// The constant-time form of [`Status::is_catching_up`].
     pub fn is_catching_up(&self) -> bool {
         self.role.get_archive().is_some_and(Archive::is_catching_up)
+    }
+
+    /// Returns the pending headers that this station knows of and lacks, as of the last [`Self::poll_actions`]. A driver
+    /// excludes them from its answers' claims before it performs those actions.
+    pub fn header_gaps(&self) -> &Arc<[HeaderExtent]> {
+        self.services.headers.gaps()
     }
 
     /// Notes whether this station has refused a peer that its manifest may wrongly lack. It issues no claim meanwhile.

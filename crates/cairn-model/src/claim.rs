@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 
 pub use self::ancestry::Ancestry;
 use crate::alias::{EncodedAliasSet, EncodedStream, StreamId};
+use crate::completeness::PendingHeaders;
 use crate::sequence_set::SequenceSet;
 
 /// Everything of one stream that a station has verified and synced. The subject is the stream.
@@ -181,6 +182,9 @@ pub struct ArchiveSummary {
     /// The author cannot read payloads that its incarnations record does not name, of any stream.
     #[prost(bool, tag = "8")]
     pub has_unnamed_outage: bool,
+    /// The old or deleted headers whose payloads the author lacks. A reader without them claims no history for their zones.
+    #[prost(message, repeated, tag = "20")]
+    pub pending_headers: Vec<PendingHeaders>,
 }
 
 /// What the author of an [`ArchiveSummary`] knows of another station.

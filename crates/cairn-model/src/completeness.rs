@@ -4,15 +4,17 @@
 //! in the same snapshot as the headers, and [`AreaMarks`] turns them into `complete_since` and
 //! `complete_through`.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use crate::Timestamp;
+use crate::alias::EncodedAliasSet;
 use crate::fleet::{Fleet, NodeId};
-use crate::grid::Tile;
+use crate::grid::{Resolution, Tile};
 use crate::ranking::Query;
 use crate::value::{KindId, KindSet};
-use crate::zone::list_zones_of_tiles;
+use crate::zone::{Zone, list_zones_of_tiles};
 
 /// The value of `since` when age excludes no header: 0001-01-01T00:00:00Z, before which no capture time is valid.
 pub const UNLIMITED_SINCE: Timestamp = -62_135_596_800_000;
@@ -68,6 +70,47 @@ pub struct CompletenessMarks {
     /// What the indexes of kinds mean in the marks and in the table. See [`hash_kind_names`].
     #[prost(fixed32, repeated, tag = "20")]
     pub kind_hashes: Vec<u32>,
+}
+
+/// The source, capture times and zones of some headers.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct HeaderExtent {
+    #[prost(uint32, tag = "1")]
+    pub source: u32,
+    #[prost(int64, tag = "2")]
+    pub earliest_at: Timestamp,
+    #[prost(int64, tag = "3")]
+    pub latest_at: Timestamp,
+    #[prost(fixed64, repeated, tag = "4")]
+    pub zones: Vec<u64>,
+}
+
+impl HeaderExtent {
+    pub fn get_source(&self) -> NodeId {
+        NodeId(self.source as u16)
+    }
+
+    /// Returns the earliest [`KindSince::since`] that excludes these headers.
+    pub fn get_since(&self) -> Timestamp {
+        self.latest_at.max(UNLIMITED_SINCE + 1)
+    }
+}
+
+/// Headers that a station knows of, and whose payloads it lacks.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct PendingHeaders {
+    #[prost(message, required, tag = "1")]
+    pub extent: HeaderExtent,
+    /// Empty if they would exceed the size limit of a station's list. `extent` may then cover several sources.
+    #[prost(message, required, tag = "2")]
+    pub aliases: EncodedAliasSet,
+}
+
+/// Returns the `since` that excludes those of `gaps` that can have a header which touches `tiles`, if there are any.
+pub fn find_latest_gap(gaps: &[HeaderExtent], tiles: &[Tile], resolution: Resolution) -> Option<Timestamp> {
+    let zones = LazyCell::new(|| list_zones_of_tiles(tiles, resolution));
+    let is_near = |gap: &&HeaderExtent| gap.zones.iter().any(|zone| zones.binary_search(&Zone(*zone)).is_ok());
+    gaps.iter().filter(is_near).map(HeaderExtent::get_since).max()
 }
 
 /// Returns a hash of the name of each kind of `fleet`, by index.

@@ -125,6 +125,9 @@ pub struct HeaderRequest {
     /// See [`crate::completeness::hash_filtering_retractions`]. Releases up to 0.3.0 send none.
     #[prost(fixed64, optional, tag = "22")]
     pub filtering_digest: Option<u64>,
+    /// From a station: pending headers that it knows of and lacks. It needs them at any age. Releases up to 0.3.0 send none.
+    #[prost(message, optional, tag = "23")]
+    pub missing_aliases: Option<EncodedAliasSet>,
 }
 
 /// The requester's table is full, and has no space for the blocks of `source` whose latest capture is at or before these

@@ -207,6 +207,7 @@ fn build_snapshot(assembler: &Assembler) -> Snapshot {
         plan_number: assembler.get_plan_number(),
         operator_pages: assembler.get_pages(),
         is_catching_up: true,
+        header_gaps: Arc::default(),
         clock_comparison: None,
         latest_fix: None,
         pending_deletions: Arc::default(),

@@ -334,6 +334,9 @@ impl Driver {
         let mut actions = Vec::new();
         loop {
             self.node.poll_actions(self.handle.now(), &mut actions);
+            if !Arc::ptr_eq(self.node.header_gaps(), &self.handle.snapshot.load().header_gaps) {
+                self.update_snapshot(|snapshot, _| snapshot.header_gaps = self.node.header_gaps().clone());
+            }
             self.publish_catching_up();
             let (comparison, latest_fix) = (self.node.get_clock_comparison(), self.node.get_latest_fix());
             let snapshot = self.handle.snapshot.load();

@@ -9,6 +9,7 @@ use cairn_core::status::ClockComparison;
 use cairn_core::status::{CustodyState, Explanation, Status};
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::completeness::HeaderExtent;
 use cairn_model::fix::Fix;
 use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::frame::Frame;
@@ -77,6 +78,8 @@ pub struct Snapshot {
     /// The signed pages that `fleet` and `plan` were decoded from.
     pub operator_pages: Arc<HeldPages>,
     pub is_catching_up: bool,
+    /// See [`Node::header_gaps`].
+    pub header_gaps: Arc<[HeaderExtent]>,
     pub clock_comparison: Option<ClockComparison>,
     /// A robot's position, and its time.
     pub latest_fix: Option<Fix>,

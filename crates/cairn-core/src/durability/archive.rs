@@ -24,6 +24,7 @@ use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::claim::{ArchiveSummary, Incarnations, Receipt, SigningRound};
+use cairn_model::completeness::PendingHeaders;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::Item;
 use cairn_model::record::{Record, RecordKey, RecordKind};
@@ -169,6 +170,8 @@ pub struct Archive {
     stored_missing_state: (bool, Option<Timestamp>),
     /// See [`ArchiveSummary::is_signing_anew`].
     is_signing_anew: bool,
+    /// See [`ArchiveSummary::pending_headers`].
+    pending_headers: Vec<PendingHeaders>,
     published_summary: Option<ArchiveSummary>,
     needs_summary_review: bool,
     progress_timer: Timer,
@@ -209,6 +212,7 @@ impl Archive {
             retirement_candidates: Vec::new(),
             stored_missing_state: (false, None),
             is_signing_anew: false,
+            pending_headers: Vec::new(),
             published_summary: None,
             needs_summary_review: true,
             progress_timer: Timer::default(),

@@ -6,6 +6,7 @@
 //! | Part | Record | Kept by |
 //! | --- | --- | --- |
 //! | The station's table covers its archive | Each payload waits for a copy, has one, or has raised an omission. A stream stays in memory until a checkpoint that says so is on the disk. | `copies.rs` |
+//! | The station's table has the pending headers that it knows of | Each one that it deletes, or that another station lists as old, is listed until its payload arrives. One that the table lacks is a gap. | `pending.rs` |
 //! | The station's table is current | `through` is no later than the start of a write that has succeeded. | [`StationClaims`] |
 //! | The sender has sent its table | Just before each claim, it compares its index with what the peer has listed, sent and been sent. | `queue.rs` |
 //! | The receiver has stored it | Each batch is counted once it is written whole. | `receiver.rs` |
@@ -17,9 +18,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_model::Timestamp;
-use cairn_model::completeness::{COMPLETENESS_VERSION, CompletenessMark, KindSince, UNLIMITED_SINCE};
+use cairn_model::completeness::{
+    COMPLETENESS_VERSION, CompletenessMark, HeaderExtent, KindSince, UNLIMITED_SINCE, find_latest_gap,
+};
 use cairn_model::fleet::NodeId;
-use cairn_model::grid::Tile;
+use cairn_model::grid::{Resolution, Tile};
 use cairn_model::header_block::HeaderBlock;
 use cairn_model::header_message::{GridIndexList, HeaderClaim};
 use cairn_model::value::{KindSet, MAX_KIND_COUNT};
@@ -113,6 +116,14 @@ pub fn reconcile_clocks(mut claim: HeaderClaim, now: Timestamp) -> Option<Header
     (earliest_through >= claim.valid_from).then_some(HeaderClaim { through, ..claim })
 }
 
+fn iter_gap_tiles<'a>(
+    tiles: impl Iterator<Item = &'a Tile>,
+    gaps: &[HeaderExtent],
+    resolution: Resolution,
+) -> impl Iterator<Item = Tile> {
+    tiles.copied().filter(move |tile| find_latest_gap(gaps, &[*tile], resolution).is_some())
+}
+
 /// The source of a station's claims.
 pub struct StationClaims {
     station: NodeId,
@@ -127,14 +138,28 @@ pub struct StationClaims {
     omission_count: u64,
     /// The table has the header of every held payload that touches these tiles.
     history_tiles: BTreeSet<Tile>,
+    /// Those of `history_tiles` that a [gap](super::pending) can touch.
+    gap_tiles: BTreeSet<Tile>,
+    /// The latest capture in any gap.
+    gaps_until: Option<Timestamp>,
     /// No header has been deleted since this time, if there are `history_tiles`.
     history_valid_from: Timestamp,
 }
 
 impl StationClaims {
     pub fn new(station: NodeId, omissions: Omissions) -> Self {
-        let (valid_from, written_at, history_tiles) = Default::default();
-        Self { station, valid_from, written_at, omissions, omission_count: 0, history_tiles, history_valid_from: 0 }
+        let (valid_from, written_at, history_tiles, gap_tiles, gaps_until) = Default::default();
+        Self {
+            station,
+            valid_from,
+            written_at,
+            omissions,
+            omission_count: 0,
+            history_tiles,
+            gap_tiles,
+            gaps_until,
+            history_valid_from: 0,
+        }
     }
 
     pub fn record_write(&mut self, started_at: Timestamp) {
@@ -177,7 +202,14 @@ impl StationClaims {
         self.history_tiles.clear();
     }
 
-    pub fn add_history(&mut self, tiles: Vec<Tile>, now: Timestamp) {
+    pub fn set_gaps(&mut self, gaps: &[HeaderExtent], resolution: Resolution) {
+        self.gaps_until = gaps.iter().map(HeaderExtent::get_since).max();
+        self.gap_tiles = iter_gap_tiles(self.history_tiles.iter(), gaps, resolution).collect();
+    }
+
+    /// `gaps` are those of the last [`Self::set_gaps`].
+    pub fn add_history(&mut self, tiles: Vec<Tile>, gaps: &[HeaderExtent], resolution: Resolution, now: Timestamp) {
+        self.gap_tiles.extend(iter_gap_tiles(tiles.iter(), gaps, resolution));
         if self.history_tiles.is_empty() {
             self.history_valid_from = now;
         }
@@ -188,12 +220,14 @@ impl StationClaims {
     /// those `requested_tiles` that have been copied.
     pub fn build_claim(&self, kinds: KindSet, requested_tiles: &[Tile], copied_at: Timestamp) -> Option<HeaderClaim> {
         let through = copied_at.min(self.written_at?) - REPORT_MARGIN_MS;
-        let mut kinds: Vec<_> =
-            iter_kind_indexes(kinds).map(|kind| KindSince { kind, since: UNLIMITED_SINCE }).collect();
+        let since = self.gaps_until.unwrap_or(UNLIMITED_SINCE);
+        let mut kinds: Vec<_> = iter_kind_indexes(kinds).map(|kind| KindSince { kind, since }).collect();
         self.omissions.raise_since(&mut kinds);
         // The margin leaves room for the claim's time in transit.
         let has_valid_history = self.history_valid_from <= through - REPORT_MARGIN_MS;
-        let history_tiles = requested_tiles.iter().filter(|tile| has_valid_history && self.has_history(**tile));
+        let history_tiles = requested_tiles
+            .iter()
+            .filter(|tile| has_valid_history && self.has_history(**tile) && !self.gap_tiles.contains(tile));
         Some(HeaderClaim {
             station: self.station.0.into(),
             through,

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BinaryHeap};
 
 use cairn_model::Timestamp;
+use cairn_model::alias::AliasSet;
 use cairn_model::fleet::NodeId;
 use cairn_model::header_block::BlockKey;
 
@@ -16,16 +17,19 @@ pub type SourceLimits = BTreeMap<NodeId, ByPriority<Option<Timestamp>>>;
 /// Returns blocks of at least `excess_bytes` in all, and raises `limits` to exclude them.
 ///
 /// Blocks outside `scope` go first. After those, the source with the most bytes loses its speculative blocks and then
-/// its declared ones, oldest first, until another source has more.
+/// its declared ones, oldest first, until another source has more. Its blocks with a member in `pending` go last.
 pub fn select_victims(
     index: &HeaderIndex,
     scope: &Scope,
+    pending: &AliasSet,
     excess_bytes: u64,
     limits: &mut SourceLimits,
 ) -> Vec<BlockKey> {
     let mut blocks: Vec<_> =
         index.iter_blocks().map(|(key, block)| (scope.get_block_priority(&block.content), key, block)).collect();
-    blocks.sort_by_key(|(priority, key, block)| std::cmp::Reverse((*priority, block.retained_from, *key)));
+    blocks.sort_by_cached_key(|(priority, key, block)| {
+        std::cmp::Reverse((*priority, pending.get_word(key.stream, key.index) != 0, block.retained_from, *key))
+    });
     // The key `None` has the blocks outside the scope. The last block of a list goes first.
     let mut lists: BTreeMap<Option<NodeId>, Vec<_>> = BTreeMap::new();
     for (priority, key, block) in blocks {
@@ -74,7 +78,7 @@ pub fn lift_declared_limits(
     // A deletion leaves 6/8, so that much lifts no limit unless the change has made some block less needed.
     let kept_bytes = capacity_bytes / 8 * if has_demotion { 6 } else { 5 };
     let mut expected = SourceLimits::new();
-    select_victims(index, scope, index.allocated_bytes().saturating_sub(kept_bytes), &mut expected);
+    select_victims(index, scope, &AliasSet::new(), index.allocated_bytes().saturating_sub(kept_bytes), &mut expected);
     for (source, limit) in limits {
         limit.declared.take_if(|_| expected.get(source).is_none_or(|expected| expected.declared.is_none()));
     }

@@ -29,6 +29,8 @@ use crate::driver::Action;
 
 /// Bounds what waits for the peer's reply. What exceeds this waits for the next request.
 const MAX_UNANNOUNCED_COUNT: usize = 16_384;
+/// Bounds the last part of a request. The other missing aliases follow once these have arrived.
+const MAX_MISSING_ALIAS_COUNT: u64 = 65_536;
 const MAX_REQUEST_BYTES: usize = 32 << 20;
 /// At most about how much of the table's capacity each byte of a batch takes. The shortest headers take most.
 const STORED_BYTES_PER_WIRE_BYTE: u64 = 16;
@@ -223,6 +225,9 @@ impl HeaderLink {
             kind_hashes: rules.kind_hashes().to_vec(),
             global_aliases: (self.settings.role == Role::Satellite && can_continue)
                 .then(|| table.index().collect_global_aliases().to_encoded()),
+            missing_aliases: Some(table.pending().missing())
+                .filter(|it| !it.is_empty())
+                .map(|missing| missing.select_first(MAX_MISSING_ALIAS_COUNT).to_encoded()),
             ..describe_request(table, &self.get_requested_scope(table), retention_start, self.peer_encoding, now)
         };
         let parts = split_request(request, aliases).into_iter();
@@ -262,11 +267,17 @@ impl HeaderLink {
             }
             self.enqueue_request(reply_id, &needed, table, rules, now);
         }
+        let mut pending = part.missing_aliases.as_ref().map(EncodedAliasSet::to_set).transpose()?.unwrap_or_default();
+        // A satellite carries them to the stations that ask for them.
+        if peer_role != Role::Robot {
+            pending.insert_all(table.pending().listed());
+        }
         let request = PeerRequest {
             aliases: if part.lists_needed { PeerAliases::Needed(aliases) } else { PeerAliases::Known(aliases) },
             global_aliases: part.global_aliases.as_ref().map(EncodedAliasSet::to_set).transpose()?,
             scope: decode_scope(&part, peer_role),
             limits: decode_limits(&part, role == Role::Robot || peer_role == Role::Robot, rules, now),
+            pending,
             distinct_kinds: peer_kinds,
             encoding,
         };

@@ -16,6 +16,7 @@ mod grouping;
 mod history;
 mod index;
 mod link;
+mod pending;
 mod queue;
 mod receiver;
 mod request;
@@ -27,10 +28,11 @@ mod table;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{AliasSet, StreamId};
-use cairn_model::completeness::{COMPLETENESS_VERSION, KindSince, find_renumbered_kinds};
+use cairn_model::completeness::{COMPLETENESS_VERSION, HeaderExtent, KindSince, PendingHeaders, find_renumbered_kinds};
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::grid::Tile;
 use cairn_model::header_block::get_header_allocated_bytes;
@@ -140,6 +142,7 @@ impl HeaderExchange {
     /// Applies a new manifest. `held` is the node's whole payloads. Returns whether their headers are copied again,
     /// because the kinds have changed or a retraction is undone. If it renumbers kinds, the caller has closed all links.
     pub fn set_fleet(&mut self, fleet: &Fleet, held: &AliasSet) -> bool {
+        self.table.remove_revoked_lists(fleet);
         let previous = std::mem::replace(&mut self.rules, HeaderRules::new(fleet));
         if previous == self.rules {
             return false;
@@ -193,7 +196,7 @@ impl HeaderExchange {
         }
         let links = self.links.iter().filter(|(_, link)| link.peer_role() != Role::Station && link.has_peer_request());
         links
-            .filter(|(_, link)| link.has_omissions() || !claims.omissions().is_empty())
+            .filter(|(_, link)| link.has_omissions() || !claims.omissions().is_empty() || !self.gaps().is_empty())
             .map(|(peer, _)| *peer)
             .collect()
     }
@@ -204,6 +207,23 @@ impl HeaderExchange {
         self.table.request_history(&tiles);
         link.set_history_tiles(tiles, self.table.index(), &self.rules);
         self.due_peers.insert(peer);
+    }
+
+    /// Returns the [pending headers](pending) that this station publishes to the others.
+    pub fn published_pending(&self) -> &[PendingHeaders] {
+        self.table.pending().published()
+    }
+
+    /// Takes the [`Self::published_pending`] of `station`. `held` is this station's payloads of live streams.
+    pub fn set_station_pending(&mut self, station: NodeId, mut list: Vec<PendingHeaders>, held: &AliasSet) {
+        list.retain(|entry| station != self.settings.node || !entry.aliases.streams.is_empty());
+        self.table.set_station_list(station, list, held);
+    }
+
+    /// Returns the pending headers that this station knows of and lacks, as of the last [`Self::poll_actions`]. A gap
+    /// begins before the write that deletes its headers, and ends after the one that stores them or their payloads.
+    pub fn gaps(&self) -> &Arc<[HeaderExtent]> {
+        self.table.pending().gaps()
     }
 
     /// Notes a whole payload that this node has stored.
@@ -321,6 +341,9 @@ impl HeaderExchange {
             self.table.write_checkpoint(held, &self.rules);
             // Any copy closes a robot's group, so those of its downloads wait for this or for the next link.
             self.is_copy_due |= self.table.copies().has_others();
+        }
+        if self.settings.role == Role::Station {
+            self.table.review_pending(held, &self.rules, now);
         }
         if self.settings.role != Role::Robot || self.interest.is_some() {
             let change = self.table.remove_expired(&self.rules, now);
@@ -498,6 +521,8 @@ impl HeaderExchange {
             self.apply_change(change, None);
             actions.push(Action::WriteHeaders { id: self.generate_id(), write });
         }
+        let change = self.table.update_gaps(&self.rules);
+        self.apply_change(change, None);
         self.is_copy_due &= self.table.copies().has_waiting();
     }
 

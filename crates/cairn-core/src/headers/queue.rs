@@ -51,8 +51,11 @@ pub struct AgeLimits {
 
 impl AgeLimits {
     fn is_declined(&self, priority: Priority, source: NodeId, latest_at: Timestamp) -> bool {
-        let source_limit = self.by_source.get(&source).and_then(|limits| *limits.get(priority)?);
-        Some(latest_at) <= source_limit.max(self.by_priority.get(priority).copied())
+        self.lacks_space(priority, source, latest_at) || Some(&latest_at) <= self.by_priority.get(priority)
+    }
+
+    fn lacks_space(&self, priority: Priority, source: NodeId, latest_at: Timestamp) -> bool {
+        Some(latest_at) <= self.by_source.get(&source).and_then(|limits| *limits.get(priority)?)
     }
 
     fn exceeds_max_age(&self, priority: Priority, kind: KindId, latest_at: Timestamp) -> bool {
@@ -67,6 +70,8 @@ pub struct PeerRequest {
     pub global_aliases: Option<AliasSet>,
     pub scope: Scope,
     pub limits: AgeLimits,
+    /// [Pending headers](super::pending) to which only [`AgeLimits::by_source`] applies.
+    pub pending: AliasSet,
     /// The kinds that are distinct in the peer's manifest. It has no use for their summaries.
     pub distinct_kinds: KindSet,
     pub encoding: BatchEncoding,
@@ -245,7 +250,7 @@ impl HeaderQueue {
     }
 
     fn add_block(&mut self, key: BlockKey, block: &HeaderBlock, lacking_bits: u64, lists_skipped: bool) {
-        let PeerRequest { scope, limits, distinct_kinds, encoding, .. } = &self.request;
+        let PeerRequest { scope, limits, pending, distinct_kinds, encoding, .. } = &self.request;
         let (latest_at, distinct_bits) = (block.latest_at, block.select_kind_bits(*distinct_kinds));
         // A peer that reads no summaries skips their aliases.
         let (unusable_bits, mut skipped_bits) = match encoding {
@@ -258,10 +263,13 @@ impl HeaderQueue {
             let priority = scope.get_priority(*zone);
             let Some(omissions) = self.omissions.get_mut(priority) else { continue };
             let is_declined = limits.is_declined(priority, key.stream.source(), latest_at);
+            let lacks_space = limits.lacks_space(priority, key.stream.source(), latest_at);
+            let pending_bits = if lacks_space { 0 } else { pending.get_word(key.stream, key.index) };
             let (mut is_zone_requested, mut old_bits) = (false, 0);
             for (kind, kind_bits) in block.iter_kinds() {
                 let (bits, is_too_old) = (zone_bits & kind_bits, limits.exceeds_max_age(priority, kind, latest_at));
-                let requested_bits = if is_declined || is_too_old { 0 } else { bits & !unusable_bits };
+                let requested_bits =
+                    bits & !unusable_bits & if is_declined || is_too_old { pending_bits } else { u64::MAX };
                 is_zone_requested |= requested_bits != 0;
                 old_bits |= if is_too_old { bits & lacking_bits & !unusable_bits } else { 0 };
                 if requested_bits & lacking_bits != 0 {

@@ -1,7 +1,7 @@
 //! The state machine's view of the store's table of headers: its index, its writes, and its bounds.
 //!
-//! Received batches are written as they arrive. All other writes run one at a time, in this order of urgency: deletions
-//! with the marks and state that match them, copies of held payloads' headers, copies of a tile's history, and a write
+//! Received batches are written as they arrive. All other writes run one at a time, in this order of urgency: a check
+//! of pending headers, deletions with the marks and state that match them, copies of held payloads' headers, copies of a tile's history, and a write
 //! of the state that only dates a station's claims. The last two take turns.
 
 use std::collections::BTreeSet;
@@ -12,9 +12,9 @@ use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet, EncodedAliasSet};
 use cairn_model::clock::{CLOCK_TOLERANCE_MS, has_stepped, is_plausible_time};
 use cairn_model::completeness::{
-    COMPLETENESS_VERSION, CompletenessMarks, KindSince, find_renumbered_kinds, has_undone_retraction,
+    COMPLETENESS_VERSION, CompletenessMarks, KindSince, PendingHeaders, find_renumbered_kinds, has_undone_retraction,
 };
-use cairn_model::fleet::{NodeId, Role};
+use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::grid::Tile;
 use cairn_model::header_block::{BlockKey, HeaderBlock};
 use cairn_model::header_message::{BatchEncoding, HeaderBatch, HeaderClaim};
@@ -27,7 +27,8 @@ use prost::Message as _;
 use super::claims::{Claims, Omissions, RobotMarks, StationClaims, remove_summary_kinds};
 use super::copies::{PayloadCopies, PayloadCopy, PayloadSource};
 use super::eviction::{SourceLimits, lift_declared_limits, select_victims};
-use super::index::HeaderIndex;
+use super::index::{HeaderIndex, IndexedBlock};
+use super::pending::{PendingCheck, PendingList};
 use super::queue::Arrival;
 use super::rules::HeaderRules;
 use super::scope::{Priority, Scope};
@@ -38,6 +39,8 @@ const COPY_TILE_COUNT: usize = 16;
 const DELETION_BLOCK_COUNT: usize = 64;
 const EXPIRY_PERIOD_MS: i64 = 12 * 3_600_000;
 const RETRY_MS: i64 = 10_000;
+/// A station with gaps looks for their payloads this often.
+const GAP_CHECK_PERIOD_MS: i64 = 30_000;
 
 /// The opaque state that the store keeps with the table. Tags 4 and 5 are reserved.
 #[derive(Clone, PartialEq, prost::Message)]
@@ -69,6 +72,9 @@ struct StoredState {
     /// Makes each state differ from the last, because a store may skip the disk for a value that it has.
     #[prost(sfixed64, tag = "12")]
     written_at: Timestamp,
+    /// [`PendingList::to_encoded`]. It applies under any manifest.
+    #[prost(message, repeated, tag = "13")]
+    pending: Vec<PendingHeaders>,
 }
 
 enum LocalWrite {
@@ -77,6 +83,7 @@ enum LocalWrite {
     CopyTiles { tiles: Vec<Tile>, omission_count: u64 },
     ListPayloads,
     ListHeld { retention_start: Timestamp },
+    CheckPending { check: PendingCheck },
 }
 
 /// What the links must react to.
@@ -105,6 +112,10 @@ pub struct HeaderTable {
     skipped_until: Omissions,
     copies: PayloadCopies,
     uncopied_tiles: BTreeSet<Tile>,
+    /// Empty, except on a station.
+    pending: PendingList,
+    /// Whether `pending` or `index` has changed since [`Self::update_gaps`].
+    has_outdated_gaps: bool,
     /// Removed from the index, and not yet part of a write.
     pending_deletions: Vec<BlockKey>,
     /// On a station: the time before which blocks have expired, until the store is asked which of their payloads it has.
@@ -118,12 +129,16 @@ pub struct HeaderTable {
     write_started_at: Timestamp,
     /// Whether the latest write was a copy of tiles.
     was_tile_copy: bool,
+    /// Whether it was a check of `pending`.
+    was_pending_check: bool,
     /// Whether the copies have been restarted since that write was issued.
     is_write_outdated: bool,
     /// The latest reading of the clock that can have been right.
     clock_read_at: Option<Timestamp>,
     failed_at: Option<Timestamp>,
     expiry_timer: Timer,
+    pending_timer: Timer,
+    gap_timer: Timer,
     clock_timer: Timer,
 }
 
@@ -142,6 +157,7 @@ impl HeaderTable {
         archived: &AliasSet,
     ) -> Self {
         let mut state = StoredState::decode(restored.state).unwrap_or_default();
+        let pending = PendingList::new(&state.pending, rules);
         let (is_current_version, clock_read_at) = (restored.marks.version == COMPLETENESS_VERSION, state.clock_read_at);
         if !is_current_version {
             // Its omissions may be missing or postdated, so a listing derives them again. Skipped aliases lack zones.
@@ -189,6 +205,8 @@ impl HeaderTable {
             skipped_until: Omissions::from_encoded(&state.skipped_until),
             copies: PayloadCopies::new(archived, state.copied, KindSet(state.copied_kinds)),
             uncopied_tiles: BTreeSet::new(),
+            pending,
+            has_outdated_gaps: true,
             pending_deletions: Vec::new(),
             unchecked_retention_start: None,
             kind_hashes: restored.marks.kind_hashes,
@@ -197,10 +215,13 @@ impl HeaderTable {
             write_in_progress: None,
             write_started_at: 0,
             was_tile_copy: false,
+            was_pending_check: false,
             is_write_outdated: false,
             clock_read_at,
             failed_at: None,
             expiry_timer: Timer::default(),
+            pending_timer: Timer::default(),
+            gap_timer: Timer::default(),
             clock_timer: Timer::default(),
         };
         table.delete_retracted(rules);
@@ -229,6 +250,10 @@ impl HeaderTable {
 
     pub fn copies(&self) -> &PayloadCopies {
         &self.copies
+    }
+
+    pub fn pending(&self) -> &PendingList {
+        &self.pending
     }
 
     pub fn get_free_bytes(&self) -> u64 {
@@ -301,6 +326,8 @@ impl HeaderTable {
             }
         }
         self.delete_retracted(rules);
+        self.pending.apply_rules(rules);
+        self.has_outdated_gaps = true;
         is_undone || has_new_kinds
     }
 
@@ -423,6 +450,54 @@ impl HeaderTable {
         }
     }
 
+    /// See [`PendingList::set_station_list`].
+    pub fn set_station_list(&mut self, station: NodeId, list: Vec<PendingHeaders>, held: &AliasSet) {
+        self.has_outdated_gaps |= self.pending.set_station_list(station, list, held);
+    }
+
+    pub fn remove_revoked_lists(&mut self, fleet: &Fleet) {
+        self.pending.remove_revoked_lists(fleet);
+        self.has_outdated_gaps = true;
+    }
+
+    /// Lists, on a station, the pending headers that are past half of their retention. The other stations then hear of
+    /// each before the exchange stops carrying it. `held` has some of the station's payloads.
+    pub fn review_pending(&mut self, held: &AliasSet, rules: &HeaderRules, now: Timestamp) {
+        let retention_ms = now - rules.get_retention_start(now);
+        if self.pending_timer.poll(now, retention_ms / 8) {
+            for (key, IndexedBlock { content, .. }) in self.index.iter_blocks() {
+                let unlisted_bits = content.get_header_bits()
+                    & !(held.get_word(key.stream, key.index) | self.pending.listed().get_word(key.stream, key.index));
+                if content.latest_at < now - retention_ms / 2 && unlisted_bits != 0 {
+                    self.pending.add_block(key, content.clone());
+                }
+            }
+            self.pending.request_check();
+        } else if !self.pending.missing().is_empty() && self.gap_timer.poll(now, GAP_CHECK_PERIOD_MS) {
+            self.pending.request_check();
+        }
+    }
+
+    /// Makes a station's claims exclude its gaps. Its requests are outdated if it lacks further headers.
+    pub fn update_gaps(&mut self, rules: &HeaderRules) -> TableChange {
+        let Claims::Station(claims) = &mut self.claims else { return TableChange::default() };
+        if !std::mem::take(&mut self.has_outdated_gaps) {
+            return TableChange::default();
+        }
+        let previous = self.pending.missing().clone();
+        if self.pending.update_gaps(&self.index, rules) {
+            claims.set_gaps(self.pending.gaps(), rules.resolution());
+        }
+        TableChange::from_invalidation(!self.pending.missing().difference(&previous).is_empty())
+    }
+
+    /// Notes that the store has the payloads in `held`, before `pending` drops them. If one ends a gap, the table may
+    /// still lack its header, so the history is copied again.
+    fn record_held_payloads(&mut self, held: &AliasSet, rules: &HeaderRules) {
+        self.record_omission(rules.get_all_kinds(), self.pending.find_latest_arrival(held));
+        self.has_outdated_gaps = true;
+    }
+
     pub fn is_idle(&self) -> bool {
         self.write_in_progress.is_none()
     }
@@ -504,6 +579,7 @@ impl HeaderTable {
         now: Timestamp,
     ) -> TableChange {
         let (mut arrivals, mut retracted) = (Vec::new(), Vec::new());
+        self.has_outdated_gaps |= !blocks.is_empty();
         for (key, block) in blocks {
             if is_retracted(key, &block, rules) {
                 retracted.push(key);
@@ -546,12 +622,18 @@ impl HeaderTable {
             }
             let (excess_bytes, previous_limits) =
                 (allocated_bytes - self.capacity_bytes / 8 * 6, self.source_limits.clone());
-            let victims = select_victims(&self.index, &self.scope, excess_bytes, &mut self.source_limits);
+            let pending = if needs_deletion { self.pending.listed() } else { &AliasSet::new() };
+            let victims = select_victims(&self.index, &self.scope, pending, excess_bytes, &mut self.source_limits);
             if needs_deletion {
                 self.limited_bytes = 0;
                 return self.delete_blocks(victims, rules);
             }
             self.limited_bytes = allocated_bytes;
+            // A station's deletion then spares those that have pending headers, which no archive could restore.
+            if matches!(self.claims, Claims::Station(_)) {
+                let blocks = victims.iter().filter_map(|key| Some((*key, self.index.get_block(*key)?.content.clone())));
+                blocks.for_each(|(key, block)| self.pending.add_block(key, block));
+            }
             if self.source_limits == previous_limits {
                 return false;
             }
@@ -614,9 +696,14 @@ impl HeaderTable {
     fn remove_from_index(&mut self, keys: &[BlockKey], rules: &HeaderRules) -> bool {
         let mut has_deletions = false;
         for key in keys {
-            if let Some(block) = self.index.remove_block(*key).filter(|block| !is_retracted(*key, block, rules)) {
+            let Some(block) = self.index.remove_block(*key) else { continue };
+            if !is_retracted(*key, &block, rules) {
                 self.claims.record_deletion(&block, &self.scope);
                 has_deletions = true;
+            }
+            if matches!(self.claims, Claims::Station(_)) {
+                self.pending.add_block(*key, block);
+                self.has_outdated_gaps = true;
             }
         }
         has_deletions
@@ -637,12 +724,18 @@ impl HeaderTable {
         (self.write_started_at, self.is_write_outdated) = (now, false);
         let mut change = TableChange::default();
         let needs_dating = sends_claims && matches!(&self.claims, Claims::Station(claims) if claims.needs_write(now));
-        let (local, write) = if std::mem::take(&mut self.needs_update) {
+        // Checks that fail or keep falling due leave every other write to the rest.
+        let check = if std::mem::take(&mut self.was_pending_check) { None } else { self.pending.start_check() };
+        let (local, write) = if let Some((check, aliases)) = check {
+            self.was_pending_check = true;
+            (LocalWrite::CheckPending { check }, HeaderWrite::ListHeld { aliases })
+        } else if std::mem::take(&mut self.needs_update) {
             // A peer may have sent some of them again since they left the index.
             let deletions =
                 self.pending_deletions.split_off(self.pending_deletions.len().saturating_sub(DELETION_BLOCK_COUNT));
             self.needs_update = !self.pending_deletions.is_empty();
             change.invalidates_requests = self.remove_from_index(&deletions, rules);
+            self.has_outdated_gaps |= self.pending.list_deleted_blocks(&self.index, rules);
             self.build_update(deletions, rules, now)
         } else if self.copies.needs_listing() {
             let min_captured_at = rules.get_retention_start(now);
@@ -691,6 +784,7 @@ impl HeaderTable {
             retraction_hashes: marks.retraction_hashes.clone(),
             clock_read_at: self.clock_read_at,
             written_at: now,
+            pending: self.pending.to_encoded(),
             ..StoredState::default()
         };
         if !self.skipped_until.is_empty() {
@@ -717,6 +811,11 @@ impl HeaderTable {
                 }
                 LocalWrite::CopyPayloads { copy } => self.copies.finish_copy(copy, false),
                 LocalWrite::CopyTiles { tiles, .. } => self.uncopied_tiles.extend(tiles),
+                LocalWrite::CheckPending { .. } => {
+                    self.pending.record_failed_check();
+                    // The update lists the deleted blocks unchecked.
+                    self.needs_update = true;
+                }
                 LocalWrite::ListPayloads | LocalWrite::ListHeld { .. } => {}
             }
             return TableChange::default();
@@ -745,7 +844,13 @@ impl HeaderTable {
                 let uncopied = written.listed.difference(&self.index.collect_sufficient());
                 self.copies.finish_listing(&uncopied, !self.is_write_outdated);
             }
+            LocalWrite::CheckPending { check } => {
+                self.record_held_payloads(&written.listed, rules);
+                self.needs_update |= self.pending.finish_check(check, &written.listed, rules);
+            }
             LocalWrite::ListHeld { retention_start } => {
+                self.record_held_payloads(&written.listed, rules);
+                self.needs_update |= self.pending.remove_held(&written.listed, rules);
                 let is_archived = |(key, block): &(BlockKey, &HeaderBlock)| {
                     block.get_header_bits() & !written.listed.get_word(key.stream, key.index) == 0
                 };
@@ -759,7 +864,7 @@ impl HeaderTable {
                     && written.omitted_kinds == 0
                     && omission_count == claims.omission_count()
                 {
-                    claims.add_history(tiles, now);
+                    claims.add_history(tiles, self.pending.gaps(), rules.resolution(), now);
                 }
             }
         }

@@ -2,9 +2,11 @@
 //! the archive's changes to the inventory, the records and the disk.
 
 use cairn_model::alias::{AliasSet, StreamId};
+use cairn_model::claim::ArchiveSummary;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::message::Message;
 use cairn_model::record::{Record, RecordKey, RecordKind};
+use prost::Message as _;
 
 use super::backlog::ReplicationBacklog;
 use super::candidates::CandidateLoader;
@@ -54,7 +56,26 @@ pub fn check_comparison(archive: &mut Archive, services: &Services, peer: NodeId
     archive.finish_exchange(&services.create_archive_view(), exchange);
 }
 
+/// Passes the pending headers of `record` to the table, if it is a summary. This station's own outlasts its index.
+pub fn read_pending_headers(services: &mut Services, record: &Record) {
+    if record.key.kind == RecordKind::ARCHIVE
+        && services.context.fleet().iter_role(Role::Station).any(|station| station == record.key.author)
+        && let Ok(summary) = ArchiveSummary::decode(record.body())
+    {
+        services.headers.set_station_pending(record.key.author, summary.pending_headers, services.inventory.held());
+    }
+}
+
+/// Precedes the first summary of this start.
+pub fn restore_pending_headers(archive: &mut Archive, services: &mut Services) {
+    for record in Vec::from_iter(services.records.iter_kind(RecordKind::ARCHIVE).cloned()) {
+        read_pending_headers(services, &record);
+    }
+    archive.set_pending_headers(services.headers.published_pending());
+}
+
 pub fn handle_tick(archive: &mut Archive, services: &mut Services) {
+    archive.set_pending_headers(services.headers.published_pending());
     if archive.needs_comparison() {
         services.links.list_peers().into_iter().for_each(|peer| check_comparison(archive, services, peer));
     }
@@ -112,6 +133,7 @@ pub fn prepare_message(
 
 /// Takes a record of another node that has just entered the table.
 pub fn handle_record(archive: &mut Archive, services: &mut Services, record: &Record) {
+    read_pending_headers(services, record);
     let view = services.create_archive_view();
     archive.handle_peer_record(&view, record);
     if record.key.kind == RecordKind::DEMAND {

@@ -427,6 +427,7 @@ impl RoleHandler for Station {
     }
 
     fn finish_start(&mut self, services: &mut Services) {
+        claims::restore_pending_headers(&mut self.archive, services);
         self.apply_archive_changes(services);
         self.backlog.insert_restored(services.ledger.filter_unreplicated(services.inventory.held()));
         self.candidates.start_loading(&services.inventory);
@@ -642,6 +643,9 @@ impl RoleHandler for Station {
                 claims::handle_record(&mut self.archive, services, &record)
             }
             RecordChange::OwnClaimReceived { record, is_newer } => {
+                if is_newer {
+                    claims::read_pending_headers(services, &record);
+                }
                 self.archive.handle_own_record(&services.create_archive_view(), &record, is_newer);
                 if is_newer && record.key.kind == RecordKind::INCARNATIONS {
                     verify_named_losses(services, &record);

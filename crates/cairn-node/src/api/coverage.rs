@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use cairn_client::{KindCoverage, KnownAmount};
 use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
-use cairn_model::completeness::{AreaMarks, Completeness, UNLIMITED_SINCE};
+use cairn_model::completeness::{AreaMarks, Completeness, HeaderExtent, UNLIMITED_SINCE, find_latest_gap};
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::header_codec::Summary;
 use cairn_model::known_coverage::{KindAmounts, KnownCoverage, estimate_recall};
@@ -87,11 +87,11 @@ fn collect_outside_payloads(store: &Store, area: &QueryArea, summaries: &[Summar
     Ok(envelopes.iter().flatten().map(|envelope| envelope.alias()).collect())
 }
 
-/// `is_catching_up` covers the whole scan of `matches`, and `amounts` is indexed by kind.
+/// `station_gaps` covers the whole scan of `matches`, and is `None` if the node was catching up. `amounts` is indexed by kind.
 pub fn build_coverage(
     node: NodeId,
     fleet: &Fleet,
-    is_catching_up: bool,
+    station_gaps: Option<&[HeaderExtent]>,
     area: &QueryArea,
     query_since: Option<Timestamp>,
     matches: &Matches,
@@ -100,14 +100,15 @@ pub fn build_coverage(
     let now = matches.ranked_at;
     let tiles: Vec<_> = area.search_region().tiles.keys().copied().collect();
     let marks = AreaMarks::new(&matches.scan.completeness, &tiles, fleet);
+    let station_since =
+        station_gaps.map(|gaps| find_latest_gap(gaps, &tiles, fleet.model.resolution).unwrap_or(UNLIMITED_SINCE));
     let (mut by_kind, mut queried_amounts, mut has_claims) = (BTreeMap::new(), Vec::new(), true);
     for coverage in &matches.ranking.coverage {
         let kind_index = usize::from(coverage.kind.0);
         let (kind, KindAmounts { known, on_board, .. }) = (&fleet.model.kinds[kind_index], amounts[kind_index]);
         let claim = match fleet.get_role(node) {
             _ if kind.is_distinct && matches.unreadable_kinds.contains(Some(coverage.kind)) => None,
-            Some(Role::Station) if is_catching_up => None,
-            Some(Role::Station) => Some(Completeness { station: node, since: UNLIMITED_SINCE, through: now }),
+            Some(Role::Station) => station_since.map(|since| Completeness { station: node, since, through: now }),
             _ => marks.find_completeness(coverage.kind, query_since),
         };
         queried_amounts.push(amounts[kind_index]);

@@ -2,14 +2,16 @@
 
 use std::collections::BTreeMap;
 
+use cairn_model::Timestamp;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::header_codec::GROUPED_HEADER_FORMAT;
 
-use super::convert::get_node_name;
+use super::convert::{convert_time, get_node_name};
 use crate::{NodeError, NodeHandle};
 
 /// Another node's report raises a warning for this long after its arrival.
 const REPORT_LIFETIME_MS: i64 = 86_400_000;
+const MAX_GAP_WARNING_COUNT: usize = 8;
 
 pub async fn list_header_warnings(handle: &NodeHandle) -> Result<Vec<String>, NodeError> {
     let (fleet, now) = (handle.get_snapshot().fleet.clone(), handle.now());
@@ -39,6 +41,22 @@ pub async fn list_header_warnings(handle: &NodeHandle) -> Result<Vec<String>, No
              are faulty, run `cairn fleet retract --source`",
             get_node_name(&fleet, source),
             describe_nodes(&nodes)
+        ));
+    }
+    for gaps in handle
+        .get_snapshot()
+        .header_gaps
+        .chunk_by(|left, right| left.source == right.source)
+        .take(MAX_GAP_WARNING_COUNT)
+    {
+        let earliest_at = gaps.iter().fold(Timestamp::MAX, |time, gap| time.min(gap.earliest_at));
+        let latest_at = gaps.iter().fold(Timestamp::MIN, |time, gap| time.max(gap.latest_at));
+        warnings.push(format!(
+            "this station lacks pending headers that source {:?} captured from {} to {}, so answers for their ground say \
+             lacks_history until they or their payloads arrive; if they are faulty, run `cairn fleet retract --source`",
+            get_node_name(&fleet, gaps[0].get_source()),
+            convert_time(earliest_at),
+            convert_time(latest_at)
         ));
     }
     if fleet.header_format >= GROUPED_HEADER_FORMAT && !old_nodes.is_empty() {

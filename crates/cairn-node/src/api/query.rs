@@ -50,7 +50,10 @@ fn compute_answer(context: &Context, request: &QueryRequest) -> ApiResult<Respon
     let check = CatchUpCheck::start(node);
     let (matches, amounts) = find_matches(node, fleet, &area, &query, now)?;
     let is_catching_up = snapshot.is_catching_up || check.is_read_partial(node);
-    let coverage = build_coverage(node.id(), fleet, is_catching_up, &area, query.since, &matches, &amounts);
+    // A gap may have begun or ended during the scan.
+    let gaps = [&snapshot.header_gaps[..], &node.get_snapshot().header_gaps].concat();
+    let station_gaps = (!is_catching_up).then_some(&gaps[..]);
+    let coverage = build_coverage(node.id(), fleet, station_gaps, &area, query.since, &matches, &amounts);
 
     let mut contact_starts =
         snapshot.plan.iter_contacts(node.id(), now, Timestamp::MAX).map(|contact| contact.start_at);

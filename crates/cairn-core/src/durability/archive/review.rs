@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use cairn_model::alias::{AliasSet, StreamId};
 use cairn_model::claim::{ArchiveSummary, PeerSummary};
+use cairn_model::completeness::PendingHeaders;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::record::RecordKind;
 use cairn_model::sequence_set::SequenceSet;
@@ -144,6 +145,12 @@ impl Archive {
         self.needs_summary_review = true;
     }
 
+    pub fn set_pending_headers(&mut self, pending_headers: &[PendingHeaders]) {
+        if self.pending_headers != pending_headers {
+            (self.pending_headers, self.needs_summary_review) = (pending_headers.to_vec(), true);
+        }
+    }
+
     /// Reads the other stations' summaries, and publishes this station's if they need the change.
     pub(super) fn review_summaries(&mut self, view: &ArchiveView) {
         let (reports, unsigned_holders) = (view.list_reports(), self.review_unsigned(view));
@@ -160,6 +167,7 @@ impl Archive {
             has_unsigned_items: !self.unsigned.is_empty(),
             unsigned_holders,
             has_unnamed_outage: self.has_unnamed_outage(),
+            pending_headers: self.pending_headers.clone(),
         };
         // The rounds advance with every receipt, but matter only as of the latest retirement.
         let is_same_peer = |(left, right): (&PeerSummary, &PeerSummary)| {
@@ -173,6 +181,7 @@ impl Archive {
                 && published.has_unsigned_items == summary.has_unsigned_items
                 && published.unsigned_holders == summary.unsigned_holders
                 && published.has_unnamed_outage == summary.has_unnamed_outage
+                && published.pending_headers == summary.pending_headers
                 && published.min_item_count <= summary.min_item_count
                 && published.peers.iter().zip(&summary.peers).all(is_same_peer)
         });

@@ -116,6 +116,8 @@ pub struct TestNode {
     pub has_failing_disk: bool,
     /// Its copies of tiles fail.
     pub has_unreadable_history: bool,
+    /// Its lookups of held payloads fail.
+    pub has_unreadable_payload_index: bool,
     /// Its writes do not complete.
     pub has_hung_disk: bool,
     /// The true time at which its latest write succeeded.
@@ -196,6 +198,7 @@ impl TestFleet {
             retired: AliasSet::new(),
             manifest: manifest.clone(),
             has_unreadable_history: false,
+            has_unreadable_payload_index: false,
             has_hung_disk: false,
             written_at: START,
             is_previous_release: false,
@@ -291,6 +294,13 @@ impl TestFleet {
         }
     }
 
+    /// Gives `reader` the pending headers of `author`, as the gossip of its summary does.
+    pub fn share_pending_list(&mut self, author: NodeId, reader: NodeId) {
+        let list = self.get_node(author).exchange.published_pending().to_vec();
+        let node = self.get_node(reader);
+        node.exchange.set_station_pending(author, list, &node.collect_live());
+    }
+
     pub fn capture_observation(&mut self, robot: NodeId, kind: KindId, site: u32) -> Alias {
         let alias = self.create_capture(robot, kind, site, 0);
         self.store_payload(robot, alias, PayloadSource::Upload);
@@ -368,8 +378,11 @@ impl TestFleet {
         while !self.get_node(id).has_hung_disk
             && let Some((write_id, write)) = self.get_node(id).writes.pop_front()
         {
-            let is_unreadable =
-                self.get_node(id).has_unreadable_history && matches!(write, HeaderWrite::CopyTiles { .. });
+            let is_unreadable = match write {
+                HeaderWrite::CopyTiles { .. } => self.get_node(id).has_unreadable_history,
+                HeaderWrite::ListHeld { .. } => self.get_node(id).has_unreadable_payload_index,
+                _ => false,
+            };
             let result = (!self.get_node(id).has_failing_disk && !is_unreadable).then(|| self.apply_write(id, write));
             self.get_node(id).exchange.finish_write(write_id, result, now);
         }

@@ -2,6 +2,7 @@ mod claims;
 mod floods;
 mod grouping;
 mod harness;
+mod pending;
 mod random_claims;
 mod renumbering;
 mod scale;

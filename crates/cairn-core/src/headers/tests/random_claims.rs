@@ -29,7 +29,7 @@ struct RandomRun {
     seed: u64,
     fleet: TestFleet,
     random: ChaCha8Rng,
-    /// By station and true time: the aliases whose headers or payloads it had.
+    /// By station and true time: the aliases whose headers or payloads it had ever had.
     snapshots: BTreeMap<(NodeId, Timestamp), AliasSet>,
     /// Captures that reach a station later.
     delayed: Vec<Alias>,
@@ -162,10 +162,16 @@ impl RandomRun {
 
     fn run_second(&mut self) {
         self.fleet.run_seconds(1);
+        if self.fleet.list_peers(STATION).contains(&SECOND_STATION) {
+            self.fleet.share_pending_list(STATION, SECOND_STATION);
+            self.fleet.share_pending_list(SECOND_STATION, STATION);
+        }
         for station in STATIONS {
             let node = &self.fleet.nodes[station.index()];
             let mut known = node.payloads.clone();
             known.extend(node.headers.iter().copied());
+            let earlier = self.snapshots.range((station, Timestamp::MIN)..(station, self.fleet.now)).next_back();
+            earlier.inspect(|(_, earlier)| known.insert_all(earlier));
             self.snapshots.insert((station, self.fleet.now), known);
         }
     }
@@ -179,11 +185,7 @@ impl RandomRun {
         assert!(found.through <= written_at, "seed {seed}: {found:?} is later than the last write at {written_at}");
         let (start, time) = ((found.station, Timestamp::MIN), (found.station, found.through));
         let Some((_, before)) = self.snapshots.range(start..=time).next_back() else { return };
-        // Clocks that lag together date a claim too early, when the station may have had a header that it has deleted since.
-        let made_at =
-            if self.has_clock_steps() { fleet.now.min(found.through + HOUR_MS + 5000) } else { found.through };
-        let (_, after) = self.snapshots.range((found.station, made_at)..).next().unwrap();
-        for alias in before.intersection(after).iter() {
+        for alias in before.iter() {
             let Capture { entry, site: captured_site, .. } = fleet.captures[&alias];
             let is_retracted = node.manifest.retractions.matches_capture(0, alias, entry.captured_at);
             if (captured_site, entry.kind) == (site, kind) && entry.captured_at > found.since && !is_retracted {

@@ -52,7 +52,15 @@ fn with_ten_million_items_a_request_is_small_and_only_the_difference_is_queued()
     let (aliases, scope, encoding) = (PeerAliases::Known(known), Scope::default(), BatchEncoding::Compact);
     let mut queue = HeaderQueue::new(
         &index,
-        PeerRequest { aliases, global_aliases: None, scope, limits, distinct_kinds, encoding },
+        PeerRequest {
+            aliases,
+            global_aliases: None,
+            scope,
+            limits,
+            pending: Default::default(),
+            distinct_kinds,
+            encoding,
+        },
     );
     assert_eq!(queue.pop_batch(&index, usize::MAX).aliases, [AliasWord::from_alias(missing)]);
     assert!(queue.is_empty());
