@@ -44,17 +44,60 @@ fn report_third_station_running(robot: &mut Harness) {
 }
 
 #[test]
-fn one_receipt_after_the_news_frees_half_of_the_store_and_the_rest_once_its_station_is_heard_from() {
+fn one_receipt_after_the_news_frees_only_the_custody_beyond_half_of_the_store() {
     for is_restarted in [false, true] {
         let mut robot = create_robot_with_cache_in_custody();
         robot.pass_record(SATELLITE, &sign_receipt(THIRD_STATION, 1, &Vec::from_iter(0..20)));
         if is_restarted {
             restart_and_link(&mut robot, SATELLITE);
         }
-        assert_eq!(count_admitted_puts(&mut robot), 10, "is_restarted {is_restarted}");
+        assert_eq!(count_admitted_puts(&mut robot), 9, "is_restarted {is_restarted}");
         report_third_station_running(&mut robot);
-        assert_eq!(count_admitted_puts(&mut robot), 10, "is_restarted {is_restarted}");
+        assert_eq!(count_admitted_puts(&mut robot), 0, "is_restarted {is_restarted}");
     }
+}
+
+/// The larger copy alone exceeds half of the store.
+#[test]
+fn captures_displace_no_copy_that_the_robot_has_restored_to_one_running_station() {
+    for (size_in_items, is_restarted) in [(1, false), (1, true), (14, false)] {
+        let mut robot = create_node(SECOND_ROBOT, SATELLITE);
+        let size_bytes = size_in_items * SIZE_BYTES;
+        let item = Arc::new(Item { size_bytes, ..Item::clone(&create_item(0)) });
+        let (range, class) = (0..size_bytes, StorageClass::Cache);
+        robot.pass_event(Event::Stored { item, range, is_complete: true, class, sender: Some(SATELLITE) });
+        report_wipes(&mut robot, SATELLITE, &[STATION, SECOND_STATION]);
+        robot.pass_record(SATELLITE, &sign_receipt(STATION, 2, &[0]));
+        if is_restarted {
+            restart_and_link(&mut robot, SATELLITE);
+        }
+        robot.pass_record(SATELLITE, &sign_record(RecordKind::HEALTH, 0, STATION, robot.now as u64, &()));
+        assert!(count_admitted_puts(&mut robot) > 0);
+        assert_eq!(robot.list_custody(), [0], "size_in_items {size_in_items}, is_restarted {is_restarted}");
+    }
+}
+
+#[test]
+fn captures_displace_the_copies_of_a_running_station_before_those_of_a_silent_one() {
+    let mut robot = create_node(SECOND_ROBOT, SATELLITE);
+    cache_items(&mut robot, SATELLITE, 0..20);
+    robot.advance_clock(CYCLE_MS / 10);
+    report_wipes(&mut robot, SATELLITE, &[STATION, SECOND_STATION]);
+    robot.pass_record(SATELLITE, &sign_receipt(STATION, 2, &Vec::from_iter(0..11)));
+    robot.pass_record(SATELLITE, &sign_receipt(THIRD_STATION, 1, &Vec::from_iter(11..20)));
+    report_third_station_running(&mut robot);
+    assert_eq!(count_admitted_puts(&mut robot), 9);
+    assert_eq!(robot.list_custody(), Vec::from_iter(0..11));
+}
+
+/// A robot that kept them all would refuse every capture for as long as one station remains.
+#[test]
+#[should_panic(expected = "captures displace copies that only one station holds")]
+fn captures_displace_no_copy_with_one_receipt_however_many_the_robot_has() {
+    let mut robot = create_robot_with_cache_in_custody();
+    robot.pass_record(SATELLITE, &sign_receipt(THIRD_STATION, 1, &Vec::from_iter(0..20)));
+    count_admitted_puts(&mut robot);
+    assert_eq!(robot.list_custody().len(), 20, "captures displace copies that only one station holds");
 }
 
 #[test]
