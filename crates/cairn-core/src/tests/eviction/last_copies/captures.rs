@@ -1,8 +1,10 @@
 //! The space that copies at risk leave to a robot's captures.
 
 use cairn_model::Timestamp;
+use cairn_model::claim::Receipt;
 
 use super::*;
+use crate::records::spec::CLAIM_NONCE_BITS;
 
 /// Requests puts until one is refused, and returns how many were admitted. Their reservations stay.
 fn count_admitted_puts(robot: &mut Harness) -> u64 {
@@ -14,12 +16,14 @@ fn count_admitted_puts(robot: &mut Harness) -> u64 {
     (0..30).take_while(is_admitted).count() as u64
 }
 
-/// Revokes two stations in the configuration, which the node reads at its next start or `FleetChanged`.
-fn revoke_stations(harness: &mut Harness, cutoff: Timestamp) {
+/// Revokes two stations in the configuration, which the node reads at its next start or `FleetChanged`. The cutoff
+/// is 35 cycles before the captures of [`create_item`].
+fn revoke_stations(harness: &mut Harness, revoked_at: Option<Timestamp>) {
     let fleet = Arc::make_mut(&mut harness.config.fleet);
     for station in [STATION, SECOND_STATION] {
         fleet.nodes[station.index()].is_revoked = true;
-        fleet.retractions.periods.push((station, cutoff..Timestamp::MAX));
+        fleet.retractions.periods.push((station, START - 35 * CYCLE_MS..Timestamp::MAX));
+        fleet.retractions.revocation_times.extend(revoked_at.map(|time| (station, time)));
     }
 }
 
@@ -121,37 +125,57 @@ fn captures_displace_no_own_observation_with_one_receipt() {
 }
 
 #[test]
-fn new_robot_dates_revocations_by_their_cutoffs_also_after_a_restart() {
-    // The last cutoff precedes the fleet.
-    for (age_cycles, expected_put_count) in [(30, 20), (10, 15), (50, 15)] {
+fn new_robot_dates_revocations_by_their_times_also_after_a_restart() {
+    for (age_cycles, expected_put_count) in [(Some(30), 20), (Some(10), 15), (None, 15)] {
         let mut robot = create_robot_in_old_fleet();
-        revoke_stations(&mut robot, START - age_cycles * CYCLE_MS);
+        revoke_stations(&mut robot, age_cycles.map(|age_cycles| START - age_cycles * CYCLE_MS));
         robot.pass_event(Event::FleetChanged { fleet: robot.config.fleet.clone() });
         cache_items(&mut robot, SATELLITE, 0..5);
         restart_and_link(&mut robot, SATELLITE);
-        assert_eq!(count_admitted_puts(&mut robot), expected_put_count, "age_cycles {age_cycles}");
+        assert_eq!(count_admitted_puts(&mut robot), expected_put_count, "age_cycles {age_cycles:?}");
     }
 }
 
+/// Returns how many puts a robot admits whose cache is full, at its first start after 0.3.0 under its present manifest.
+fn count_puts_after_upgrade(mut robot: Harness) -> u64 {
+    robot.entries.remove(&EntryKey::StationLosses.to_bytes());
+    robot.restart_node();
+    count_admitted_puts(&mut robot)
+}
+
 #[test]
-fn upgraded_robot_dates_the_revocations_of_its_manifest_by_their_cutoffs() {
-    for (age_cycles, expected_put_count) in [(30, 20), (10, 0)] {
+fn upgraded_robot_dates_revocations_by_their_times_and_not_by_an_early_cutoff() {
+    for (age_cycles, expected_put_count) in [(Some(30), 20), (Some(10), 0), (Some(0), 0), (None, 0)] {
         let mut robot = create_robot_in_old_fleet();
         cache_items(&mut robot, SATELLITE, 0..20);
-        revoke_stations(&mut robot, START - age_cycles * CYCLE_MS);
-        robot.entries.remove(&EntryKey::StationLosses.to_bytes());
-        robot.restart_node();
-        assert_eq!(count_admitted_puts(&mut robot), expected_put_count, "age_cycles {age_cycles}");
+        revoke_stations(&mut robot, age_cycles.map(|age_cycles| START - age_cycles * CYCLE_MS));
+        assert_eq!(count_puts_after_upgrade(robot), expected_put_count, "age_cycles {age_cycles:?}");
     }
 }
 
+/// The operator's clock was slow, or the manifest was published late.
 #[test]
-fn cutoff_dates_the_revocation_of_a_station_whose_wipe_is_old() {
+fn upgraded_robot_keeps_what_stations_saved_long_after_their_revocations_were_signed() {
+    let mut robot = create_robot_in_old_fleet();
+    cache_items(&mut robot, SATELLITE, 0..20);
+    for station in [STATION, SECOND_STATION] {
+        let receipt = sign_receipt(station, 1, &[0]);
+        let version = (robot.now as u64) << CLAIM_NONCE_BITS;
+        let body = Receipt::decode(receipt.body()).unwrap();
+        robot.pass_record(SATELLITE, &sign_record(RecordKind::RECEIPT, receipt.key.subject, station, version, &body));
+    }
+    robot.advance_clock(400_000);
+    revoke_stations(&mut robot, Some(START - 30 * CYCLE_MS));
+    assert_eq!(count_puts_after_upgrade(robot), 0);
+}
+
+#[test]
+fn manifest_dates_the_revocation_of_a_station_whose_wipe_is_old() {
     for (wipe_age_cycles, expected_put_count) in [(20, 20), (2, 15)] {
         let mut robot = create_robot_in_old_fleet();
         report_wipes(&mut robot, SATELLITE, &[STATION, SECOND_STATION]);
         robot.reopen_link(SATELLITE, wipe_age_cycles * CYCLE_MS);
-        revoke_stations(&mut robot, START - 30 * CYCLE_MS);
+        revoke_stations(&mut robot, Some(START - 30 * CYCLE_MS));
         robot.pass_event(Event::FleetChanged { fleet: robot.config.fleet.clone() });
         cache_items(&mut robot, SATELLITE, 0..5);
         assert_eq!(count_admitted_puts(&mut robot), expected_put_count, "wipe_age_cycles {wipe_age_cycles}");
@@ -163,7 +187,7 @@ fn early_cutoff_of_a_new_revocation_exposes_no_cached_copy() {
     for is_restarted in [false, true] {
         let mut robot = create_robot_in_old_fleet();
         cache_items(&mut robot, SATELLITE, 0..20);
-        revoke_stations(&mut robot, START - 30 * CYCLE_MS);
+        revoke_stations(&mut robot, Some(START - 30 * CYCLE_MS));
         if is_restarted {
             robot.restart_node();
         } else {
@@ -204,16 +228,4 @@ fn offers_after_the_news_leave_half_of_the_space_outside_custody_to_captures() {
 fn full_robot_admits_a_put_between_the_news_of_two_losses_and_the_first_receipt() {
     let put_count = count_admitted_puts(&mut create_robot_with_cache_in_custody());
     assert!(put_count > 0, "a put is refused before the first receipt");
-}
-
-/// The robot's state is the same whether the stations were revoked at their cutoffs, or just now and held these copies.
-#[test]
-#[should_panic(expected = "puts evict the copies that the revoked stations may have held")]
-fn upgraded_robot_keeps_the_last_copies_of_stations_revoked_with_an_early_cutoff() {
-    let mut robot = create_robot_in_old_fleet();
-    cache_items(&mut robot, SATELLITE, 0..20);
-    revoke_stations(&mut robot, START - 30 * CYCLE_MS);
-    robot.entries.remove(&EntryKey::StationLosses.to_bytes());
-    robot.restart_node();
-    assert_eq!(count_admitted_puts(&mut robot), 0, "puts evict the copies that the revoked stations may have held");
 }
