@@ -116,7 +116,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A download budget held back a payload that an intent named](budget-blocks-named-payload.md)
 - [Receipts did not cross a robot with a download budget](budget-stops-relayed-receipts.md)
 - [A download that a put had cancelled never returned on that link](cancelled-download-never-repeats.md)
-- [A capture displaces the second copy of an observation that one station holds (open)](capture-displaces-second-copy.md)
+- [A capture displaced the second copy of an observation that one station held](capture-displaces-second-copy.md)
 - [A capture or an upload evicted a possible last copy](capture-evicts-last-copy.md)
 - [What captures had evicted was downloaded in every cycle, or never again](captures-evict-intents-payloads.md)
 - [A carrier did not upload a handover on a link that was already open](carrier-leaves-open-uplink-idle.md)
@@ -175,7 +175,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A distant correction left no mark](distant-correction-leaves-no-mark.md)
 - [A docked robot never repaired the station that it had supplied](docked-robot-does-not-repair-station.md)
 - [Intact packed copies that were never used again](dropped-packs.md)
-- [An upgraded robot evicts last copies after a revocation with an early cutoff](early-cutoff-exposes-last-copies.md)
+- [An upgraded robot evicted last copies after a revocation with an early cutoff](early-cutoff-exposes-last-copies.md)
 - [An intent for a named area left out the hazards at its edge](edge-of-named-area-is-not-served.md)
 - [Two manifests with one number never met](equal-manifest-numbers.md)
 - [Equal values hid the newest scan](equal-values-hide-newest-scan.md)
