@@ -46,7 +46,7 @@ def build_stamp(time_s: float) -> Time:
 def main() -> None:
     def handle_mask(mask: OccupancyGrid) -> None:
         masks[:] = [mask]
-        state.update(describe_mask(mask))
+        state.update(describe_mask(mask), mask_count=state.get("mask_count", 0) + 1)
         state["seen_frames"] = sorted({*state.get("seen_frames", []), mask.header.frame_id})
 
     def publish_fix() -> None:

@@ -381,6 +381,30 @@ def test_the_mask_closes_for_a_subscriber_that_the_watchdog_discovers_late(start
     robot.wait_for_costs({(-150, 150): 100})
 
 
+def test_the_mask_closes_for_a_subscriber_that_is_paused_through_a_stop(start_robot: Callable[..., Robot]) -> None:
+    robot = start_robot("rover")
+    robot.send_request(fix=[DATUM_LAT, DATUM_LON])
+    robot.wait_for_costs({(-150, 150): 0})
+    with pause_process(robot.peer.pid):
+        robot.bridge.terminate()
+        # The middleware drops a silent subscriber after 20 s.
+        time.sleep(25)
+    robot.wait_for_costs({(-150, 150): 100})
+
+
+def test_the_watchdog_repeats_its_mask_during_a_hang(start_robot: Callable[..., Robot]) -> None:
+    """A new subscriber can get the hung bridge's open mask last, and keeps it until the next repeat."""
+    robot = start_robot("rover")
+    robot.send_request(fix=[DATUM_LAT, DATUM_LON])
+    robot.wait_for_costs({(-150, 150): 0})
+    with pause_process(robot.bridge.pid):
+        robot.wait_for_costs({(-150, 150): 100})
+        started_at_s, expected_count = time.monotonic(), robot.send_request()["mask_count"] + 10
+        wait_until(lambda: robot.send_request()["mask_count"] >= expected_count)
+        assert time.monotonic() - started_at_s < 30
+    robot.wait_for_costs({(-150, 150): 0})
+
+
 def test_the_mask_stays_closed_while_only_the_main_thread_hangs(start_robot: Callable[..., Robot]) -> None:
     # Python runs a signal handler in the main thread.
     source = (

@@ -102,8 +102,12 @@ class Bridge:
 
     def stop_updates(self) -> bool:
         """Close the mask, and store the messages that have arrived. Return whether the node confirmed them all."""
-        self._mask.stop_updates(self.settings.unverified_cost, self.settings.timeout_s)
-        self._watchdog.stop_process()
+        subscriber_count = self._mask.publisher.get_subscription_count()
+        self._mask.stop_updates(self.settings.unverified_cost)
+        if self._mask.wait_for_delivery(subscriber_count, self.settings.timeout_s):
+            self._watchdog.stop_process()
+        else:
+            self._watchdog.end_heartbeats()
         deadline_s = time.monotonic() + STOP_BACKLOG_TIMEOUT_S
         self._take_backlog(deadline_s)
         started_at_s = time.monotonic()

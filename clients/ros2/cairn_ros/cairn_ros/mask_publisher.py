@@ -65,9 +65,14 @@ class MaskPublisher:
         with self._lock:
             self._repeat_at_s = -math.inf
 
-    def stop_updates(self, min_cost: int, timeout_s: float) -> None:
-        """Close the mask for good, because Nav2 keeps using it, and wait until its subscribers have it."""
+    def stop_updates(self, min_cost: int) -> None:
+        """Close the mask for good, because Nav2 keeps using it."""
         with self._lock:
             self.close_mask(min_cost)
             self._is_stopped = True
-        self.publisher.wait_for_all_acked(Duration(seconds=timeout_s))
+
+    def wait_for_delivery(self, subscriber_count: int, timeout_s: float) -> bool:
+        """Return whether all subscribers, and at least `subscriber_count`, have acknowledged the last mask."""
+        is_acknowledged = self.publisher.wait_for_all_acked(Duration(seconds=timeout_s))
+        # That wait also succeeds if the middleware drops a silent subscriber, which keeps its mask if it resumes.
+        return bool(is_acknowledged and self.publisher.get_subscription_count() >= subscriber_count)

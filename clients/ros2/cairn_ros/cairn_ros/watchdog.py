@@ -1,4 +1,4 @@
-"""A process that closes the keepout mask if the bridge is killed or hangs.
+"""A process that closes the keepout mask if the bridge is killed, hangs, or stops before its subscribers respond.
 
 The bridge writes heartbeats to its standard input, each one byte with the number of the mask's subscribers. While they
 are overdue, it closes all ground. Once the bridge has ended, it waits until that many subscribers have that mask.
@@ -16,16 +16,16 @@ import rclpy
 from rclpy.node import Node
 from rclpy.signals import SignalHandlerOptions
 
-from .keepout import KEEPOUT_COST
 from .mask_publisher import MaskPublisher
 
 HEARTBEAT_INTERVAL_S = 0.5
 HEARTBEAT_TIMEOUT_S = 5
 # The bridge assumes a closed mask a little earlier than the watchdog publishes one.
 HEARTBEAT_OVERDUE_S = HEARTBEAT_TIMEOUT_S - HEARTBEAT_INTERVAL_S
-# The middleware has by then dropped a subscriber that has died.
-DISCOVERY_TIMEOUT_S = 30
-DELIVERY_TIMEOUT_S = 30
+# The middleware of a hung bridge still sends its last mask to each new subscriber, possibly after the watchdog's.
+HANG_REPEAT_INTERVAL_S = 0.2
+# A subscriber that has died looks like one that is paused.
+DELIVERY_TIMEOUT_S = 60
 
 
 class Watchdog:
@@ -67,6 +67,11 @@ class Watchdog:
         with self._process:
             self._process.kill()
 
+    def end_heartbeats(self) -> None:
+        """Make it close all ground, as after a kill of the bridge."""
+        assert self._process.stdin
+        self._process.stdin.close()
+
 
 def main() -> None:
     # A service manager signals every process of the bridge, and the bridge may not live to close its mask.
@@ -76,26 +81,31 @@ def main() -> None:
     rclpy.init(args=[], signal_handler_options=SignalHandlerOptions.NO)
     node = Node(f"cairn_watchdog_{os.getpid()}", start_parameter_services=False)
     mask = MaskPublisher(node, topic, frame_name)
-    subscriber_count = 1
+    subscriber_count, timeout_s = 1, float(HEARTBEAT_TIMEOUT_S)
     while True:
-        if not select.select([sys.stdin], [], [], HEARTBEAT_TIMEOUT_S)[0]:
+        if not select.select([sys.stdin], [], [], timeout_s)[0]:
+            timeout_s = HANG_REPEAT_INTERVAL_S
             mask.invalidate_mask()
             mask.close_all_ground()
-            node.get_logger().error("the bridge hangs, so the keepout mask is closed")
+            message = "the bridge hangs, so the keepout mask is closed"
+            node.get_logger().error(message, throttle_duration_sec=HEARTBEAT_TIMEOUT_S)
         elif beats := os.read(sys.stdin.fileno(), 4096):
             # The bridge may have been killed before it could report its first subscriber.
-            subscriber_count = max(beats[-1], 1)
+            subscriber_count, timeout_s = max(beats[-1], 1), HEARTBEAT_TIMEOUT_S
         else:
             break
     mask.invalidate_mask()
     mask.close_all_ground()
     node.get_logger().error("the bridge has ended, so the keepout mask is closed")
-    deadline_s = time.monotonic() + DISCOVERY_TIMEOUT_S
-    while mask.publisher.get_subscription_count() < subscriber_count and time.monotonic() < deadline_s:
+    deadline_s = time.monotonic() + DELIVERY_TIMEOUT_S
+    while (remaining_s := deadline_s - time.monotonic()) > 0:
+        if mask.publisher.get_subscription_count() >= subscriber_count:
+            # The previous mask may have preceded the discovery of its subscriber.
+            mask.invalidate_mask()
+            mask.close_all_ground()
+            if mask.wait_for_delivery(subscriber_count, remaining_s):
+                break
         time.sleep(0.05)
-    # The first mask may have preceded the discovery of its subscriber.
-    mask.invalidate_mask()
-    mask.stop_updates(KEEPOUT_COST, DELIVERY_TIMEOUT_S)
 
 
 if __name__ == "__main__":
