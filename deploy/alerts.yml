@@ -25,6 +25,7 @@ groups:
 
       # Only the highest count is progress: that of a station which refills its disk also rises.
       # The highest count of the linked stations is too, because the leading station may be cut off.
+      # A wipe or revocation can lower the highest count, which then makes progress from its minimum.
       - alert: CairnNothingSaved
         expr: >
           max(cairn_saved_observations) <= max(cairn_saved_observations offset 2h and cairn_saved_observations)
@@ -32,6 +33,8 @@ groups:
           or cairn_fleet_backlog_observations{role="robot"} unless on (instance, node) cairn:outdated_report) > 0
           unless max(cairn_saved_observations and on (instance) cairn:linked_station)
           > max(cairn_saved_observations offset 2h and on (instance) cairn:linked_station)
+          unless (max(cairn_saved_observations) < max(cairn_saved_observations offset 2h and cairn_saved_observations))
+          > min_over_time(max(cairn_saved_observations)[2h:])
         for: 5m
         labels: { severity: critical }
         annotations:

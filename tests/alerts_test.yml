@@ -163,6 +163,24 @@ tests:
         eval_time: 3h
         exp_samples: [{ labels: '{alertname="CairnNothingSaved"}', value: 1 }]
 
+  - name: saving goes on after a wipe has lowered the highest count
+    interval: 5m
+    input_series:
+      - { series: 'cairn_saved_observations{instance="north"}', values: 1000+1x30 0+10x41 }
+      - { series: 'cairn_unsaved_observations{instance="north"}', values: 0x30 1030-9x41 }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[6h])', eval_time: 6h, exp_samples: [] }
+
+  - name: neither a count that stays low nor one that only returns after a restart is progress
+    interval: 5m
+    input_series:
+      - { series: 'cairn_saved_observations{instance="north"}', values: 1000x29 990 1000x9 500x9 }
+      - { series: 'cairn_unsaved_observations{instance="north"}', values: 5x50 }
+    promql_expr_test:
+      - expr: count by (alertname) (count_over_time(ALERTS{alertstate="firing"}[100m]) >= 20)
+        eval_time: 4h
+        exp_samples: [{ labels: '{alertname="CairnNothingSaved"}', value: 1 }]
+
   - name: a backlog that only a cut-off station's old report has is not waiting
     interval: 5m
     input_series:
