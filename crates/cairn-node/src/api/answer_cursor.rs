@@ -1,18 +1,21 @@
 //! The cursors of answers and watches: a listing's cursor, and everything outside the index that an answer depends on.
 //!
 //! Those are the time, the payloads that were being evicted, and the *rules*: the manifest's kinds, retractions and areas.
-//! A cursor names the last two by version numbers, of which the node remembers the recent ones.
+//! A cursor names the last two by version numbers, of which the node remembers the recent ones. It also has a hash of the
+//! request's ground and kinds.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::{Arc, Weak};
 
+use cairn_client::Route;
 use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
 use cairn_model::fleet::{Area, Fleet};
 use cairn_store::Store;
 use geo::CoordsIter;
 use parking_lot::Mutex;
+use serde_json::Value;
 
 use super::cursor::{format_cursor, resolve_cursor_of_disk};
 use super::matches::Matches;
@@ -52,6 +55,19 @@ fn hash_geometry(area: &Area) -> u64 {
     let mut hasher = DefaultHasher::new();
     area.geometry.coords_iter().for_each(|vertex| [vertex.x.to_bits(), vertex.y.to_bits()].hash(&mut hasher));
     hasher.finish()
+}
+
+/// Hashes the members of a query or watch that name its ground and kinds. A route's times select no entry.
+pub fn hash_request(
+    area: Option<&str>,
+    geometry: Option<&Value>,
+    route: Option<&Route>,
+    kinds: Option<&[String]>,
+) -> i64 {
+    let mut hasher = DefaultHasher::new();
+    let route = route.map(|route| (&route.geometry, route.buffer_m.to_bits()));
+    (area, geometry, route, kinds.map(BTreeSet::from_iter)).hash(&mut hasher);
+    hasher.finish().cast_signed()
 }
 
 impl AnswerCursor {
@@ -124,23 +140,27 @@ impl CursorHistory {
         version
     }
 
-    pub fn format_cursor(&self, store: &Store, cursor: &AnswerCursor) -> ApiResult<String> {
+    pub fn format_cursor(&self, store: &Store, cursor: &AnswerCursor, request_hash: i64) -> ApiResult<String> {
         let listing_text = format_cursor(store, cursor.last_arrival)?;
         let exclusion_version = self.register_exclusion(&cursor.excluded_payloads);
-        Ok(format!("{listing_text}_{}_{exclusion_version}_{}", cursor.rules.version, cursor.ranked_at))
+        Ok(format!("{listing_text}_{}_{exclusion_version}_{}_{request_hash}", cursor.rules.version, cursor.ranked_at))
     }
 
-    /// Returns `None` for a valid cursor whose state the node no longer knows, as after a restart.
-    pub fn resolve_cursor(&self, store: &Store, text: &str) -> ApiResult<Option<AnswerCursor>> {
+    /// Returns `None` for a valid cursor whose state the node no longer knows, as after a restart, and for that of a
+    /// request with another [`hash_request`].
+    pub fn resolve_cursor(&self, store: &Store, text: &str, request_hash: i64) -> ApiResult<Option<AnswerCursor>> {
         let (listing_text, numbers) = text.split_once('_').unwrap_or((text, ""));
         let last_arrival = resolve_cursor_of_disk(store, listing_text)?;
         let is_from_this_start = format_cursor(store, last_arrival)? == listing_text;
-        Ok(self.find_cursor(last_arrival, numbers).filter(|_| is_from_this_start))
+        Ok(self.find_cursor(last_arrival, numbers, request_hash).filter(|_| is_from_this_start))
     }
 
-    fn find_cursor(&self, last_arrival: u64, numbers: &str) -> Option<AnswerCursor> {
+    fn find_cursor(&self, last_arrival: u64, numbers: &str, request_hash: i64) -> Option<AnswerCursor> {
         let numbers: Vec<i64> = numbers.split('_').map(str::parse).collect::<Result<_, _>>().ok()?;
-        let [rules_version, exclusion_version, ranked_at] = numbers.try_into().ok()?;
+        let [rules_version, exclusion_version, ranked_at, earlier_hash] = numbers.try_into().ok()?;
+        if earlier_hash != request_hash {
+            return None;
+        }
         let rules = self.rules.lock().iter().find(|(_, rules)| rules.version == rules_version)?.1.clone();
         let excluded_payloads = match exclusion_version {
             0 => Arc::default(),

@@ -6,7 +6,7 @@ use cairn_client::{Answer, GeoJsonType, QueryRequest};
 use cairn_model::Timestamp;
 use cairn_model::ranking::Query;
 
-use super::answer_cursor::AnswerCursor;
+use super::answer_cursor::{AnswerCursor, hash_request};
 use super::archive::CatchUpCheck;
 use super::connections::Connection;
 use super::convert::convert_time;
@@ -58,6 +58,12 @@ fn compute_answer(context: &Context, request: &QueryRequest) -> ApiResult<Respon
     let mut contact_starts =
         snapshot.plan.iter_contacts(node.id(), now, Timestamp::MAX).map(|contact| contact.start_at);
     let cursor = AnswerCursor::new(&matches, context.cursor_history.get_rules(fleet));
+    let request_hash = hash_request(
+        request.area.as_deref(),
+        request.geometry.as_ref(),
+        request.route.as_ref(),
+        request.kinds.as_deref(),
+    );
     let summary = Answer {
         r#type: GeoJsonType::FeatureCollection,
         answered_at: convert_time(now),
@@ -68,7 +74,7 @@ fn compute_answer(context: &Context, request: &QueryRequest) -> ApiResult<Respon
         catching_up: is_catching_up,
         last_contact_at: snapshot.get_last_contact_at(now).map(convert_time),
         next_contact_at: contact_starts.find(|start_at| *start_at > now).map(convert_time),
-        cursor: context.cursor_history.format_cursor(node.store(), &cursor)?,
+        cursor: context.cursor_history.format_cursor(node.store(), &cursor, request_hash)?,
         features: Vec::new(),
         pending: Vec::new(),
     };

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use self::changes::{ChangeFinder, Changes};
 pub use self::ground_cache::GroundCache;
 use self::ground_cache::WatchedGround;
-use super::answer_cursor::AnswerCursor;
+use super::answer_cursor::{AnswerCursor, hash_request};
 use super::connections::Connection;
 use super::extract::JsonBody;
 use super::features::stream_features;
@@ -94,9 +94,10 @@ async fn run_check(
 struct Watch {
     /// Without its `geometry` and `route`.
     request: WatchRequest,
+    request_hash: i64,
     ground: Arc<WatchedGround>,
     query: Query,
-    /// `None` if the node no longer knows the state of the client's cursor.
+    /// `None` if the node no longer knows the state of the client's cursor, or that is of another ground or other kinds.
     cursor: Option<AnswerCursor>,
     /// The manifest from which `ground` was built.
     fleet: Arc<Fleet>,
@@ -112,8 +113,14 @@ impl Watch {
     fn start(context: &Context, request: WatchRequest) -> ApiResult<Self> {
         let store = context.node.store();
         let fleet = context.node.get_snapshot().fleet.clone();
+        let request_hash = hash_request(
+            request.area.as_deref(),
+            request.geometry.as_ref(),
+            request.route.as_ref(),
+            request.kinds.as_deref(),
+        );
         let cursor = match &request.cursor {
-            Some(text) => context.cursor_history.resolve_cursor(store, text)?,
+            Some(text) => context.cursor_history.resolve_cursor(store, text, request_hash)?,
             None => Some(AnswerCursor {
                 last_arrival: store.read_last_arrival()?,
                 excluded_payloads: context.node.get_snapshot().pending_deletions.clone(),
@@ -129,7 +136,14 @@ impl Watch {
             selection: convert_selection(request.select),
         };
         let ground = context.watched_grounds.get_ground(&fleet, &request)?;
-        Ok(Self { request: WatchRequest { geometry: None, route: None, ..request }, ground, query, cursor, fleet })
+        Ok(Self {
+            request: WatchRequest { geometry: None, route: None, ..request },
+            request_hash,
+            ground,
+            query,
+            cursor,
+            fleet,
+        })
     }
 
     /// Finds the changes since the cursor, and advances it.
@@ -152,6 +166,10 @@ impl Watch {
         let finder = ChangeFinder { node, watched: &self.ground.watched, query: &self.query, fleet: &rules.fleet, now };
         let changes = finder.find_changes(self.cursor.as_ref())?;
         let cursor = self.cursor.insert(AnswerCursor::new(&changes.matches, rules));
-        Ok(Check { cursor_text: context.cursor_history.format_cursor(node.store(), cursor)?, watch: self, changes })
+        Ok(Check {
+            cursor_text: context.cursor_history.format_cursor(node.store(), cursor, self.request_hash)?,
+            watch: self,
+            changes,
+        })
     }
 }

@@ -68,6 +68,31 @@ async fn a_cursor_loses_nothing_between_requests_or_across_a_restart() {
     }
 }
 
+#[tokio::test]
+async fn a_watch_of_other_ground_or_kinds_than_its_cursor_gets_the_whole_answer() {
+    let node = TestNode::start_robot();
+    let client = node.build_client(Scope::Write);
+    let parameters = build_parameters("hole", 0);
+    let id = client.put_observation(&parameters, "text/plain", "earlier").await.unwrap().id;
+    let PutParameters { lat, lon, .. } = parameters;
+    let query_route = |lat, buffer_m| QueryRequest::for_route(Route::new(&[[lon, lat], [lon + 0.01, lat]], buffer_m));
+    let query_kinds = |kind: &str| QueryRequest { kinds: Some(vec![kind.into()]), ..QueryRequest::for_area("valley") };
+    for (earlier, later) in [
+        (query_route(lat + 0.01, 20.0), query_route(lat, 20.0)),
+        (query_route(lat + 0.01, 20.0), query_route(lat + 0.01, 2000.0)),
+        (query_route(lat + 0.01, 20.0), QueryRequest::for_area("valley")),
+        (query_kinds("scan"), query_kinds("hole")),
+    ] {
+        let mut view = client.query_area(&earlier).await.unwrap();
+        for expected_ids in [&[id.as_str()][..], &[]] {
+            let request = WatchRequest { timeout_s: Some(0.0), ..WatchRequest::after_answer(&later, &view) };
+            let changes = client.watch_area(&request).await.unwrap();
+            assert_eq!((changes.reset, &list_ids(&changes)[..]), (!expected_ids.is_empty(), expected_ids), "{later:?}");
+            view.apply_changes(changes);
+        }
+    }
+}
+
 /// Returns by id whether the entry is pending, and its successors.
 fn summarize_entries(answer: &Answer) -> BTreeMap<&str, (bool, &[String])> {
     let entries = [(false, &answer.features), (true, &answer.pending)].into_iter().flat_map(|(is_pending, list)| {
