@@ -87,14 +87,20 @@ pub fn parse_numbers(text: &str) -> anyhow::Result<Vec<f64>> {
     numbers.map_err(|_| anyhow::anyhow!("expected numbers, separated by commas"))
 }
 
-/// Ignores the altitudes of a box of six numbers.
+/// Ignores the altitudes of a box of six numbers. Longitudes 180 and -180 are one meridian, so a box that ends there
+/// becomes one that crosses it, and contains both.
 pub fn convert_bbox(numbers: &[f64]) -> anyhow::Result<(Position, Position)> {
     let (&[west, south, east, north] | &[west, south, _, east, north, _]) = numbers else {
         anyhow::bail!("expected four numbers: west,south,east,north");
     };
-    let corners = (Position::from_degrees(south, west)?, Position::from_degrees(north, east)?);
+    let (mut south_west, mut north_east) = (Position::from_degrees(south, west)?, Position::from_degrees(north, east)?);
     anyhow::ensure!(south <= north, "south {south} exceeds north {north}");
-    Ok(corners)
+    match (south_west.lon() == -180.0, north_east.lon() == 180.0) {
+        (true, false) => south_west.lon_e7 *= -1,
+        (false, true) => north_east.lon_e7 *= -1,
+        _ => {}
+    }
+    Ok((south_west, north_east))
 }
 
 pub fn parse_interval(text: &str) -> anyhow::Result<RangeInclusive<Timestamp>> {

@@ -46,6 +46,30 @@ async fn intersects_follows_a_polygon_across_both_meridians() {
 }
 
 #[tokio::test]
+async fn a_box_that_ends_at_the_antimeridian_contains_both_of_its_longitudes() {
+    let node = start_with_captures(&[-180.0, -170.0, 170.0, 180.0]).await;
+    for (west, east, expected) in [
+        (-180, -160, &[-180, -170, 180][..]),
+        (160, 180, &[-180, 170, 180]),
+        (180, 180, &[-180, 180]),
+        (-180, -180, &[-180, 180]),
+        (-180, 180, &[-180, -170, 170, 180]),
+    ] {
+        let polygon = json!({"type": "Polygon", "coordinates": [build_band(&[west, east], 60, 75)]});
+        let listing = node.build_request("GET", &format!("/v1/observations?bbox={west},60,{east},75")).send().await;
+        for page in [
+            search_items(&node, &json!({"bbox": [west, 60, east, 75]})).await,
+            search_items(&node, &json!({"intersects": polygon})).await,
+            listing.unwrap().json().await.unwrap(),
+        ] {
+            let items = page["features"].as_array().unwrap().iter();
+            let actual = items.map(|item| item["geometry"]["coordinates"][0].as_f64().unwrap() as i32);
+            assert_eq!(Vec::from_iter(actual), expected, "west {west}, east {east}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_next_link_works_only_on_the_node_that_issued_it() {
     let (node, other) = (start_with_captures(&[10.0, 11.0]).await, start_with_captures(&[10.0, 11.0]).await);
     let page = search_items(&node, &json!({"limit": 1})).await;
