@@ -358,6 +358,20 @@ def test_verify_fails_while_payloads_that_a_read_found_lost_are_missing(fleet: F
     north.run_command(CAIRN, "archive", "verify")
 
 
+def test_the_first_download_of_a_damaged_local_copy_gets_the_packed_one(fleet: Fleet) -> None:
+    (fleet.directory / "archive").mkdir()
+    robot = fleet.start_node("rover")
+    north = fleet.start_node("north", f'location = "{fleet.directory}/archive"\npack_delay_s = 0\n')
+    [(observation_id, payload)] = put_random_payloads(robot, range(1)).items()
+    wait_until(lambda: get_status(north)["archive"]["oldest_check_age_s"] is not None)
+    fleet.kill_node("rover")
+    with (fleet.get_bundle("north") / "data/segments/00000000").open("r+b") as segment:
+        segment.seek(segment.read(SMALL_STORAGE_BYTES).index(payload[100_000:100_032]))
+        segment.write(bytes(16))
+    assert fetch_payload(north, observation_id).content == payload
+    assert get_status(north)["archive"]["packed_count"] == 1
+
+
 def test_an_operator_verifies_the_packs_and_declares_an_outage_a_loss(fleet: Fleet) -> None:
     north, payloads = archive_to_directory(fleet, [bytes([index]) * 1_000_000 for index in range(3)])
     fleet.start_node("south")
