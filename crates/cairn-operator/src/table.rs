@@ -5,6 +5,7 @@
 
 mod digit_groups;
 mod field;
+mod line_ends;
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Write};
@@ -20,6 +21,7 @@ use rayon::prelude::*;
 pub use digit_groups::{check_digit_groups, format_decimal};
 use field::parse_localized_number;
 pub use field::{Field, RowWriter};
+use line_ends::LineEndReader;
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 const MAX_TITLE_LINE_COUNT: u64 = 50;
@@ -70,10 +72,10 @@ fn open_text(path: &Path) -> Result<Box<dyn Read + Send>> {
     let file = File::open(path).map_err(wrap_io_error(path))?;
     let bytes: Box<dyn Read + Send> =
         if is_compressed(path) { Box::new(MultiGzDecoder::new(file)) } else { Box::new(file) };
-    Ok(Box::new(DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(bytes)))
+    Ok(Box::new(LineEndReader::new(DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(bytes))))
 }
 
-/// Returns the content of a text file of any format: UTF-8, or UTF-16 with a byte order mark.
+/// Returns the content of a text file of any format: UTF-8, or UTF-16 with a byte order mark. Its lines end in LF.
 pub fn read_text(path: &Path) -> Result<String> {
     io::read_to_string(open_text(path)?).map_err(wrap_io_error(path))
 }

@@ -81,6 +81,15 @@ fn a_quote_that_would_swallow_rows_is_rejected_with_its_line() {
 }
 
 #[test]
+fn each_line_end_works_in_a_large_table_and_in_line_numbers() {
+    for newline in ["\n", "\r\n", "\r"] {
+        let text = format!("name,time_s,size_bytes{newline}{}", format!("a,1,2{newline}").repeat(500_000));
+        assert_eq!(parse_table(&text).unwrap().len(), 500_000);
+        assert_error(parse_table(text + "a,x,2"), "line 500002: time_s");
+    }
+}
+
+#[test]
 fn three_decimals_after_a_digit_group_or_a_unicode_minus_stay_decimals() {
     for (text, expected) in [
         ("1 110.125", 1110.125),
