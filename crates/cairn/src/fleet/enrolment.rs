@@ -76,7 +76,11 @@ fn read_enrolments(path: &Path) -> Result<Vec<Enrolment>> {
     let nodes = read_nodes(path)?;
     check_column_names(path, ADDRESS_COLUMNS, &COLUMN_SYNONYMS)?;
     let parse_address = |field: Field<'_>| field.text().parse().map_err(|_| field.reject("is not an IP:PORT address"));
-    let addresses = read_table(path, ADDRESS_COLUMNS, |[_, _, address, api_listen]| {
+    let addresses = read_table(path, ADDRESS_COLUMNS, |[name, _, address, api_listen]| {
+        // A name is permanent, and the row may be meant as a comment.
+        let reason =
+            "starts with #, and a table has no comments; remove the row, or run `cairn fleet add` with that name";
+        name.require(!name.text().starts_with('#'), reason)?;
         Ok((
             address.parse_optional(|field| field.text().parse().map_err(|error| field.reject(error)))?,
             api_listen.parse_optional(parse_address)?.unwrap_or(DEFAULT_API_ADDRESS),

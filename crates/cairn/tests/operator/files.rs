@@ -14,6 +14,15 @@ fn create_fleet() -> Workspace {
 }
 
 #[test]
+fn a_row_that_looks_like_a_comment_enrols_no_node() {
+    let workspace = create_fleet();
+    workspace.write_file("more.csv", "node,role,storage_bytes\nrover,robot,1e9\n#spare,robot,1e9\n");
+    workspace.assert_refused("fleet add --from more.csv", "line 3: node \"#spare\" starts with #");
+    workspace.run_command("fleet add rover --role robot --storage-gb 1");
+    workspace.run_command("fleet add #spare --role robot --storage-gb 1");
+}
+
+#[test]
 fn contacts_take_iso_times_and_default_link_parameters() {
     let workspace = create_fleet();
     let publish_plan = |content: &str, options: &str| {
