@@ -3,6 +3,7 @@
 import csv
 import io
 import json
+import re
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from pathlib import Path
@@ -46,6 +47,16 @@ def test_text_with_a_semicolon_is_quoted_in_csv(endpoints: dict[str, Endpoint]) 
         b"map", kind="thaw_hole", lat=0, lon=0, captured_at=START, media_type=media_type
     )
     assert f',"{media_type}",' in robot.run_command(CAIRN, "export").stdout
+
+
+def test_no_formula_follows_a_semicolon_in_csv(endpoints: dict[str, Endpoint]) -> None:
+    robot, text = endpoints["offline"], "a;=1; -2;\"@3;'4;5"
+    client = robot.create_client()
+    put = client.put_observation(b"x", kind=text, lat=0, lon=0, captured_at=START, properties={text: text})
+    output = robot.run_command(CAIRN, "export", "--kind", text).stdout
+    assert not re.search(r""";[ "]*[=+@-]""", output)
+    row = parse_rows(output)[put.id]
+    assert (row["kind"].replace(";'", ";"), json.loads(row["properties"])) == (text, {text: text})
 
 
 def test_geojsonseq_keeps_names_and_opens_in_gdal(station: Endpoint, captures: list[Capture], tmp_path: Path) -> None:

@@ -1,6 +1,5 @@
 //! `cairn export`.
 
-use std::borrow::Cow;
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -330,7 +329,7 @@ fn encode_csv(rows: &[Feature<Row>], buffer: &mut Vec<u8>) -> Result<()> {
             (&header.id, escape_formula(&header.source), header.captured_at, escape_formula(&header.kind)),
             (header.lat, header.lon, header.radius_m, header.importance),
             (escape_formula(&header.media_type), header.size_bytes, &header.payload_hash, retracted),
-            (serde_json::to_string(&header.properties)?, payload_path),
+            (escape_json_formulas(&serde_json::to_string(&header.properties)?), payload_path),
             (header.footprint.as_ref().map(ToString::to_string), header.width_m),
             (header.supersedes.join(","), superseded_by.join(",")),
         ))?;
@@ -338,8 +337,22 @@ fn encode_csv(rows: &[Feature<Row>], buffer: &mut Vec<u8>) -> Result<()> {
     Ok(writer.flush()?)
 }
 
-/// Prefixes an apostrophe where a spreadsheet would evaluate `text`. A leading apostrophe gets one too, so that
-/// removing one always restores `text`.
-fn escape_formula(text: &str) -> Cow<'_, str> {
-    if text.trim_start().starts_with(['=', '+', '-', '@', '\'']) { format!("'{text}").into() } else { text.into() }
+/// Returns whether a spreadsheet may evaluate a cell with `text`, or drop its apostrophe. It may take quotes as delimiters.
+fn needs_escape(text: &str) -> bool {
+    text.trim_start_matches(|character: char| character.is_whitespace() || character == '"')
+        .starts_with(['=', '+', '-', '@', '\''])
+}
+
+/// Prefixes an apostrophe where a spreadsheet would evaluate `text`. That includes each part after a semicolon, because
+/// one that splits only there ignores the field's quotes. Removing one apostrophe from each part restores `text`.
+fn escape_formula(text: &str) -> String {
+    let escape_part = |part| [if needs_escape(part) { "'" } else { "" }, part];
+    text.split_inclusive(';').flat_map(escape_part).collect()
+}
+
+/// As [`escape_formula`], but keeps the value of the JSON `text`, in which only strings have semicolons.
+fn escape_json_formulas(text: &str) -> String {
+    let mut parts = text.split(';');
+    let first = parts.next();
+    first.into_iter().chain(parts.flat_map(|part| [if needs_escape(part) { r"\u003b" } else { ";" }, part])).collect()
 }
