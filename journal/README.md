@@ -112,6 +112,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [An accelerated cluster of 100 robots missed the 20 s](accelerated-cluster-misses-first-payloads.md)
 - [An old backup hid the number of a readmission](backup-hides-readmission.md)
 - [A revocation from a backup reverted the areas](backup-reverts-areas.md)
+- [A box that ended at the antimeridian missed positions on it](box-misses-antimeridian-position.md)
 - [A clock that stepped forward and back cost the rest of a pass](brief-clock-step-idles-pass.md)
 - [A download budget held back a payload that an intent named](budget-blocks-named-payload.md)
 - [Receipts did not cross a robot with a download budget](budget-stops-relayed-receipts.md)
@@ -134,6 +135,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [The correction of a clock renewed the download budget](clock-step-renews-budget.md)
 - [A test of the cluster read a disk while a fault replaced it](cluster-test-races-rollback.md)
 - [Losses in percent were read as shares, and similar columns were ignored](column-name-is-misread.md)
+- [A row that was commented out enrolled a node](comment-row-enrols-node.md)
 - [A restarted station never compared through a robot with a budget or short passes](comparison-stops-at-limited-robot.md)
 - [A carrier that could not deliver kept an upload for ever](confirmation-is-not-progress.md)
 - [A corrected clock made a linked node look silent](corrected-clock-makes-node-look-silent.md)
@@ -145,6 +147,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A stray quote or a digit group changed a plan without a word](csv-misread-silently.md)
 - [A cut-off station with the most observations raised a false alert (partly open)](cut-off-leader-raises-nothing-saved.md)
 - [A deleted pack, or damage before a restart, raised no alert](damage-raises-no-alert.md)
+- [The first download of a damaged local copy got 404, although its pack was intact](damaged-local-copy-gives-404.md)
 - [Two damaged packs restarted a station for ever](damaged-packs-restart-station.md)
 - [The map's buttons covered hazards](dashboard-buttons-cover-hazards.md)
 - [The dashboard drew a grown hazard like a withdrawn one](dashboard-correction-looks-withdrawn.md)
@@ -200,6 +203,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [On the slowest links, the first payload could lose a race against bulk messages](first-payload-waits-behind-bulk-packet.md)
 - [Brief outages voided all receipts, and kept a station from signing](flapping-archive-stops-receipts.md)
 - [A file server's own directory kept a station catching up](foreign-entry-prolongs-catching-up.md)
+- [Text after a semicolon in an export became a formula](formula-after-semicolon.md)
 - [A full archive kept a restarted station catching up](full-archive-prolongs-catching-up.md)
 - [A node could not start on a full Btrfs, or rebuild its index on a full disk](full-disk-prevents-start.md)
 - [A robot said that it was full after its backlog was saved](full-flag-outlasts-backlog.md)
@@ -239,12 +243,14 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [An upgrade that evicted cache and was killed listed payloads that were gone](killed-upgrade-lists-evicted-payloads.md)
 - [An upgrade that was killed in its first sync never started again](killed-upgrade-never-starts.md)
 - [`known` valued withdrawn scans, and missed those in a narrow polygon](known-contradicts-scans.md)
+- [A large table with CR line ends was refused as an unclosed quote](large-cr-table-is-refused.md)
 - [Large numbers in `properties` came back rounded](large-property-is-rounded.md)
 - [The last copy was evicted or not sent](last-copies.md)
 - [An upload that the second satellite lost never crossed a lasting crosslink again](lasting-crosslink-never-resends.md)
 - [A lasting link never reloaded what a satellite had evicted](lasting-link-never-reloads-satellite.md)
 - [A lasting link never announced a receipt again that its peer had dropped](lasting-link-withholds-expired-receipts.md)
 - [A robot that heard late of two losses refused every capture](late-news-refuses-captures.md)
+- [A subscriber that started during a hang of the ROS bridge got the open mask](late-subscriber-gets-open-mask.md)
 - [A link kept what was decided when it opened](link-keeps-opening-terms.md)
 - [Stations with new disks that linked to each other refused later robots](linked-new-disks-refuse-all-robots.md)
 - [A listing cursor survived a rollback, and repeated rows](listing-cursor-survives-rollback.md)
@@ -375,6 +381,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A pause of the ROS bridge postdated messages without a stamp](ros-paused-bridge.md)
 - [A GPS receiver's clock misplaced ROS messages](ros-receiver-clock.md)
 - [A stop of the ROS bridge cut off a burst](ros-stop-in-a-burst.md)
+- [A stop of the ROS bridge left a paused subscriber with the open mask](ros-stop-misses-paused-subscriber.md)
 - [The watchdog gave up before the subscriber had its mask](ros-watchdog-gives-up.md)
 - [The ROS bridge signed hazards for the wrong ground](ros-wrong-position.md)
 - [`route_offset_m` was kilometres early near a pole](route-offset-near-pole.md)
@@ -448,10 +455,12 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [`cairn archive verify` failed after a restart, and passed damage at a station of 0.3.0](verify-fails-after-restart.md)
 - [`cairn archive verify` passed after every pack was deleted](verify-passes-after-earlier-loss.md)
 - [`cairn archive verify` called damaged packs intact](verify-passes-damage.md)
+- [A watch of a new route omitted the hazards that were already there](watch-ignores-changed-request.md)
 - [A watch kept a mark that a query had lost](watch-keeps-lost-correction.md)
 - [A watch missed an entry that returned when a chain of corrections broke](watch-misses-broken-correction-chain.md)
 - [A watch without a cursor skipped changes when it was retried](watch-retry-skips-changes.md)
 - [A wiped station was taken for a new one](wipe-looks-like-new-station.md)
+- [A wipe in a fleet of two stations raised a false alert](wipe-raises-nothing-saved.md)
 - [Answers listed payloads as pending that were on board and stayed there](withholding-outlasts-shortfall.md)
 - [Two nodes with a working path never linked](working-path-never-links.md)
 - [A write error inside a payload was ignored](write-error-inside-payload.md)
