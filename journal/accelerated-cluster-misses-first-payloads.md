@@ -20,10 +20,24 @@ One run each, with the dev profile and the nodes' data in memory, on 32 cores th
 
 The first two rows differ only in the host. In the second, downloads on passes at up to 0.35 of their rate took a median of 17.7 s; in the twelve hours, 8.8 s. Promises 1, 2, 3 and 5 held in every run.
 
-**Not fixed.** The five late ones were downloads at 0.3 to 0.55 of the rate, and were not traced. The host cannot be ruled out, since 228 ms are 2.7 s at this speed. Nor can a lost packet of the handshake, which costs up to 6.6 s.
+**What remained.** The five late ones were downloads at 0.3 to 0.55 of the rate, and were not traced. The host cannot be ruled out, since 228 ms are 2.7 s at this speed. Nor can a lost packet of the handshake, which costs up to 6.6 s.
 
 A developer, a model, then found one deterministic cause on such a link, with daemons in one process: 34 kbit/s published, and a quarter of that real. The opening demand holds only part of a large intent.
 If the satellite has nothing in that part, it needs the whole demand, of about 7 KB, which shares the uplink with an upload. It ranked the download after 22 s, and the payload arrived after 26.8 s; with captures elsewhere, after 12.6 s.
-Whether the five had this cause is unknown. Sending the first demand ahead of uploads has not been tried, and would delay the first upload by as much.
+Whether the five had this cause is unknown.
 
-**Test.** `payloads_flow_both_ways_within_20_seconds_of_a_crowded_pass`, in `cairn/tests/cluster/crowd.rs`, keeps the promise tested at real speed and size. `download_starts_beside_an_upload_on_a_link_at_a_quarter_of_34_kbps`, in `cairn-testbed/tests/links/dialing.rs`, is expected to fail.
+**Fix of that cause,** in three steps. One run each on that link, except for the last two rows, which three runs repeated:
+
+| Change | First download | First upload |
+| --- | --- | --- |
+| None | 26.8 s | |
+| Once the first upload's first byte has left, the first demand goes ahead of the rest | 21.2 s | |
+| On a link with an opening window, uploads then pause for two round trips. The reply to the first offer had waited behind them for up to 5 s. | 19.3 s | 11.2 s |
+| No MTU probe on a link that is published at under 64 kbit/s | 17.5 s | 9.5 s |
+
+At 0.3 of the rate the download starts after 13.4 s, and at 0.22 after 19.6 s. Sending replies in packets of their own gained nothing, since the queue was ahead of them.
+
+**Cost.** A pass's first upload stalls after its first byte until the demand has left. A link that is far slower than published idles for about one round trip. Links under 64 kbit/s carry about 0.7% less.
+The simulator has neither rule.
+
+**Test.** `payloads_flow_both_ways_within_20_seconds_of_a_crowded_pass`, in `cairn/tests/cluster/crowd.rs`, keeps the promise tested at real speed and size. `download_starts_beside_an_upload_on_a_link_at_a_quarter_of_34_kbps`, in `cairn-testbed/tests/links/dialing.rs`, shows the last cause.

@@ -128,10 +128,18 @@ impl RateController {
         controller
     }
 
-    /// Applies an [`OpeningWindow`], if the link's `handshake_rtt` calls for one.
-    pub fn limit_opening(&self, handshake_rtt: Duration) {
+    /// Applies an [`OpeningWindow`], if the link's `handshake_rtt` calls for one. Also see [`RateEstimator::defer_measurement`].
+    pub fn limit_opening(&self, handshake_rtt: Duration, is_dialer: bool) {
         let mut state = self.state.lock();
+        if is_dialer && let RateSource::Dedicated(estimator) = &mut state.source {
+            estimator.defer_measurement();
+        }
         state.opening_window = OpeningWindow::new(&state.profile, handshake_rtt, Instant::now());
+    }
+
+    /// Closes the [`OpeningWindow`], if there is one, until `resume_at`.
+    pub fn pause_opening(&self, resume_at: Instant) {
+        self.state.lock().opening_window.iter_mut().for_each(|window| window.pause_until(resume_at));
     }
 
     /// Returns the bytes that may be written at `now`, beyond urgent messages. QUIC has yet to send `unsent_bytes`.

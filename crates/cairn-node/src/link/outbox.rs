@@ -3,12 +3,15 @@
 //! Urgent and bulk messages share the control stream. Each frame there starts with four bytes, big-endian: its length, and
 //! one of two flags if it is a fragment. Bulk messages leave in fragments, so that an urgent one never waits for the end
 //! of a long record.
+//!
+//! The bulk message that follows an opening demand is the whole demand, on which the peer's first payload may depend. Until it
+//! has left, the payload lane gets only what starts the link's first transfer.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use cairn_core::lanes::LaneBytes;
-use cairn_model::message::ProtocolError;
+use cairn_model::message::{Message, ProtocolError};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -65,11 +68,14 @@ pub struct Burst {
     pub byte_count: usize,
     /// Whether it has the end of a message of [`Outbox::push_headers`].
     pub completes_headers: bool,
+    /// Whether it ends the first demand beside an upload that has started. The peer may then make its first offer.
+    pub precedes_first_offer: bool,
 }
 
 struct BulkMessage {
     unsent: Bytes,
     has_headers: bool,
+    is_first_demand: bool,
 }
 
 #[derive(Default)]
@@ -79,6 +85,12 @@ struct State {
     bulk_messages: VecDeque<BulkMessage>,
     /// With one frame prefix for each message.
     bulk_bytes: usize,
+    /// From an opening demand until the next bulk message of [`Outbox::push_message`].
+    awaits_first_demand: bool,
+    /// Whether one of `bulk_messages` has `is_first_demand`.
+    has_first_demand: bool,
+    /// The unsent bytes of the first transfer, up to its first payload byte. `None` until it is queued.
+    first_transfer_bytes: Option<usize>,
     air_time_share: Option<f64>,
     /// The number of payload bytes that the reader keeps queued.
     read_ahead_bytes: usize,
@@ -87,6 +99,7 @@ struct State {
 impl State {
     fn push_bulk(&mut self, message: BulkMessage) {
         self.bulk_bytes += FRAME_PREFIX_BYTES + message.unsent.len();
+        self.has_first_demand |= message.is_first_demand;
         self.bulk_messages.push_back(message);
     }
 
@@ -103,6 +116,11 @@ impl State {
                 self.bulk_bytes -= FRAME_PREFIX_BYTES;
                 self.control.push_frame(content, if may_fragment { LAST_FRAGMENT_FLAG } else { 0 });
                 burst.completes_headers |= message.has_headers;
+                if message.is_first_demand {
+                    self.has_first_demand = false;
+                    burst.precedes_first_offer = self.first_transfer_bytes == Some(0);
+                    return;
+                }
             } else {
                 self.control.push_frame(content, FRAGMENT_FLAG);
                 self.bulk_messages.push_front(message);
@@ -138,8 +156,10 @@ impl Outbox {
     pub fn push_message(&self, message: Bytes, is_bulk: bool) -> Result<(), ProtocolError> {
         let mut state = self.state.lock();
         if is_bulk {
-            state.push_bulk(BulkMessage { unsent: message, has_headers: false });
+            let is_first_demand = std::mem::take(&mut state.awaits_first_demand);
+            state.push_bulk(BulkMessage { unsent: message, has_headers: false, is_first_demand });
         } else {
+            state.awaits_first_demand |= Message::is_opening_demand(&message);
             state.control.push_frame(message, 0);
         }
         self.filled.notify_one();
@@ -149,13 +169,17 @@ impl Outbox {
 
     /// Queues a bulk message whose end sets [`Burst::completes_headers`].
     pub fn push_headers(&self, message: Bytes) {
-        self.state.lock().push_bulk(BulkMessage { unsent: message, has_headers: true });
+        self.state.lock().push_bulk(BulkMessage { unsent: message, has_headers: true, is_first_demand: false });
         self.filled.notify_one();
     }
 
     pub fn push_payload(&self, chunks: impl IntoIterator<Item = Bytes>) {
         let mut state = self.state.lock();
-        chunks.into_iter().for_each(|chunk| state.payload.push(chunk));
+        for chunk in chunks {
+            // The first of all is a transfer's frame.
+            state.first_transfer_bytes.get_or_insert(chunk.len() + 1);
+            state.payload.push(chunk);
+        }
         self.filled.notify_one();
     }
 
@@ -204,12 +228,16 @@ impl Outbox {
     /// bulk message that has begun continues as if it were urgent.
     pub fn pop_burst(&self, max_bytes: usize, may_fragment: bool) -> Burst {
         let (state, mut burst) = (&mut *self.state.lock(), Burst::default());
+        let payload_bytes =
+            if state.has_first_demand { state.first_transfer_bytes.unwrap_or(0) } else { state.payload.byte_count };
         let [urgent, bulk, payload] =
-            [state.control.byte_count, state.bulk_bytes, state.payload.byte_count].map(|bytes| bytes as f64);
+            [state.control.byte_count, state.bulk_bytes, payload_bytes].map(|bytes| bytes as f64);
         let allowed = LaneBytes { urgent, bulk, payload }.divide_bytes(max_bytes as f64);
         state.frame_bulk(allowed.bulk as usize, may_fragment, &mut burst);
         burst.byte_count = state.control.pop(max_bytes, &mut burst.control);
-        burst.byte_count += state.payload.pop(max_bytes - burst.byte_count, &mut burst.payload);
+        let popped_bytes = state.payload.pop(payload_bytes.min(max_bytes - burst.byte_count), &mut burst.payload);
+        burst.byte_count += popped_bytes;
+        state.first_transfer_bytes = state.first_transfer_bytes.map(|bytes| bytes.saturating_sub(popped_bytes));
         if state.payload.byte_count <= state.read_ahead_bytes {
             self.drained.notify_one();
         }
@@ -237,6 +265,20 @@ mod tests {
         assert_eq!(pop_streams(&outbox, true), (b"\0\0\0\x02UU\x80\0\0\x01E".into(), "89abc".into(), false));
         assert_eq!(pop_streams(&outbox, true), (b"\x40\0\0\x03FGH".into(), "defgh".into(), true));
         assert!(outbox.is_empty());
+    }
+
+    #[test]
+    fn first_demand_precedes_all_payload_bytes_but_the_first() {
+        let outbox = Outbox::new(0);
+        outbox.push_message(Message::OpeningDemand(Default::default()).into_bytes(), false).unwrap();
+        outbox.pop_urgent_burst(usize::MAX);
+        outbox.push_message(vec![0; 25].into(), true).unwrap();
+        outbox.push_message(vec![0; 40].into(), true).unwrap();
+        outbox.push_payload(["FF".into(), "0123456789abcdefgh".into()]);
+        for (expected, precedes_first_offer) in [("FF0", false), ("", false), ("", true), ("12345678", false)] {
+            let burst = outbox.pop_burst(16, true);
+            assert_eq!((burst.payload.concat(), burst.precedes_first_offer), (expected.into(), precedes_first_offer));
+        }
     }
 
     #[test]

@@ -18,6 +18,9 @@ use super::rate::RateLimits;
 pub const PACKET_BYTES: f64 = 1500.0;
 /// The MTU until a probe of [`PACKET_BYTES`] has arrived. Every IPv6 path carries it.
 const BASE_PACKET_BYTES: u16 = 1280;
+/// Below this many bytes per second of node time, no larger MTU is probed. The probe follows the handshake, and on a link
+/// that is far slower than published, it delays the first payloads by seconds.
+const MIN_MTU_DISCOVERY_RATE: f64 = 8000.0;
 pub const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 /// Assumed for a pair of nodes that the plan does not mention.
 const UNPLANNED_DELAY_MS: f32 = 15.0;
@@ -281,7 +284,7 @@ impl LinkProfile {
             .time_threshold(self.compute_loss_threshold())
             .initial_rtt(initial_rtt)
             .initial_mtu(BASE_PACKET_BYTES - self.header_bytes)
-            .mtu_discovery_config(Some(mtu_discovery))
+            .mtu_discovery_config((self.send_rate / self.speed >= MIN_MTU_DISCOVERY_RATE).then_some(mtu_discovery))
             .ack_frequency_config(Some(ack_frequency))
             .max_idle_timeout(self.get_idle_timeout().try_into().ok())
             .keep_alive_interval(is_dialer.then_some(keep_alive_interval))

@@ -123,6 +123,9 @@ pub struct RateEstimator {
     cycle_index: usize,
     /// Whether the link has carried everything that was tried above the estimate.
     is_growing: bool,
+    /// See [`Self::defer_measurement`]. Packets that left before `measured_since` do not count.
+    is_deferred: bool,
+    measured_since: Option<Instant>,
 }
 
 impl RateEstimator {
@@ -136,7 +139,15 @@ impl RateEstimator {
             rtt: None,
             cycle_index: 0,
             is_growing: limits.initial_rate < limits.max_rate,
+            is_deferred: false,
+            measured_since: None,
         }
+    }
+
+    /// Ignores the packets that leave before the next acknowledgement. A dialer's peer drops those that arrive before the
+    /// last flight of the handshake, whatever the rate.
+    pub fn defer_measurement(&mut self) {
+        self.is_deferred = true;
     }
 
     /// Returns the rate at which to send now.
@@ -168,7 +179,7 @@ impl RateEstimator {
         }
         let round = self.open_rounds.back_mut().expect("a round was started");
         round.wire_bytes += wire_bytes;
-        if udp_bytes >= MIN_DATA_DATAGRAM_BYTES {
+        if udp_bytes >= MIN_DATA_DATAGRAM_BYTES && !self.is_deferred {
             round.data_bytes += udp_bytes;
         }
     }
@@ -199,6 +210,12 @@ impl RateEstimator {
 
     /// Records the acknowledgement of a packet with `udp_bytes` that left at `sent_at`.
     pub fn record_acknowledgement(&mut self, now: Instant, sent_at: Instant, udp_bytes: u64) {
+        if std::mem::take(&mut self.is_deferred) {
+            self.measured_since = Some(now);
+        }
+        if self.measured_since.is_some_and(|since| sent_at < since) {
+            return;
+        }
         if let Some(round) = self.open_rounds.iter_mut().rfind(|round| round.started_at <= sent_at) {
             round.acknowledged_bytes += udp_bytes;
             round.has_acknowledged_data |= udp_bytes >= MIN_DATA_DATAGRAM_BYTES;
@@ -218,8 +235,7 @@ impl RateEstimator {
     }
 
     fn finish_round(&mut self, round: &Round) {
-        // A round that has delivered no data was an outage, which says nothing about the rate. So was one that a dialer sent
-        // while the last flight of its handshake was lost.
+        // A round that has delivered no data was an outage, which says nothing about the rate.
         if !round.has_acknowledged_data {
             return;
         }

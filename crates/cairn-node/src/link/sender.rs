@@ -26,7 +26,7 @@ pub async fn write_bursts(link: &Arc<Link>, handle: &NodeHandle) -> Result<Infal
     let (mut control, mut payload) = (connection.open_uni().await?, connection.open_uni().await?);
     control.set_priority(1)?;
     let controller = RateController::restart_for(connection, profile);
-    controller.limit_opening(connection.rtt());
+    controller.limit_opening(connection.rtt(), connection.side().is_client());
     let mut pacer = Pacer::new(profile, connection.side().is_client(), Instant::now(), connection.stats());
     loop {
         outbox.wait_for_data().await;
@@ -61,6 +61,10 @@ pub async fn write_bursts(link: &Arc<Link>, handle: &NodeHandle) -> Result<Infal
         payload.write_all_chunks(&mut burst.payload).await?;
         pacer.record_write(now, burst.byte_count);
         controller.record_write(now);
+        if burst.precedes_first_offer {
+            // One round trip empties the queue, and the next brings the offer. Its reply must not wait behind uploads.
+            controller.pause_opening(now + 2 * connection.min_rtt());
+        }
         if burst.completes_headers {
             let link = link.clone();
             handle.reporter.submit_command(move |driver| {

@@ -239,10 +239,9 @@ async fn abandoned_dials_do_not_jam_a_slow_link_for_good() {
     wait_for_payload(&satellite, id).await;
 }
 
-/// A known issue. An accelerated cluster scales this link down from 2 Mbit/s, and its control messages keep their sizes. The
+/// An accelerated cluster scales this link down from 2 Mbit/s, and its control messages keep their sizes. The
 /// captures of `source` lie outside the part of the valley that the opening demand has, so the satellite needs the whole demand.
 #[tokio::test]
-#[should_panic(expected = "no download within 20 s")]
 async fn download_starts_beside_an_upload_on_a_link_at_a_quarter_of_34_kbps() {
     let (nodes, source) = ([&NODES[..], &NODES[..1]].concat(), NodeId(5));
     let pass =
@@ -260,4 +259,7 @@ async fn download_starts_beside_an_upload_on_a_link_at_a_quarter_of_34_kbps() {
     network.start_clock(&[]);
     let delay_s = wait_for_event(&network, ROBOT, 0.0, NodeEvent::FirstPayloadReceived { peer: SATELLITE }).await - 8.0;
     assert!(delay_s < 20.0, "no download within 20 s: delay_s {delay_s}");
+    let upload = NodeEvent::FirstPayloadReceived { peer: ROBOT };
+    let delay_s = wait_for_event(&network, SATELLITE, 0.0, upload).await - 8.0;
+    assert!(delay_s < 20.0, "no upload within 20 s: delay_s {delay_s}");
 }

@@ -19,7 +19,7 @@ pub struct OpeningWindow {
     window_bytes: f64,
     in_flight_bytes: f64,
     queue_delay: Duration,
-    /// See [`Self::set_in_flight_bytes`].
+    /// The window is closed until this time.
     resume_at: Instant,
     end_at: Instant,
 }
@@ -49,6 +49,10 @@ impl OpeningWindow {
         }
     }
 
+    pub fn pause_until(&mut self, resume_at: Instant) {
+        self.resume_at = self.resume_at.max(resume_at);
+    }
+
     pub fn record_send(&mut self, bytes: u64) {
         self.in_flight_bytes += bytes as f64;
     }
@@ -69,7 +73,7 @@ impl OpeningWindow {
     /// granted payload has been read, which would otherwise wait for seconds behind a packet of bulk messages.
     pub fn set_in_flight_bytes(&mut self, bytes: u64, now: Instant) {
         if self.window_bytes < 1.5 * PACKET_BYTES && self.in_flight_bytes - bytes as f64 >= PACKET_BYTES / 2.0 {
-            self.resume_at = now + self.queue_delay;
+            self.pause_until(now + self.queue_delay);
         }
         self.in_flight_bytes = bytes as f64;
     }

@@ -173,3 +173,25 @@ fn round_of_which_only_small_packets_arrive_leaves_the_rate() {
     }
     assert_eq!(estimator.estimate, PUBLISHED_RATE);
 }
+
+/// The peer cannot decrypt, and never acknowledges, the packets that overtake the last flight of the handshake.
+#[test]
+fn packets_that_overtake_the_handshake_do_not_lower_the_rate() {
+    for dropped_count in 0..7 {
+        let mut model = Model::new(PUBLISHED_RATE, 1);
+        model.estimator.defer_measurement();
+        (0..7).for_each(|_| model.estimator.record_send(model.origin, 1472, PACKET_BYTES));
+        let acknowledged_at = model.origin + Duration::from_millis(200);
+        (dropped_count..7).for_each(|_| model.estimator.record_acknowledgement(acknowledged_at, model.origin, 1472));
+        model.elapsed_ms = 400;
+        check_load(&model.measure_load(Conditions { jitter_ms: 200, ..CLEAN }, 20), 0.99, 0.99..1.001);
+    }
+}
+
+#[test]
+fn deferred_measurement_still_finds_a_slow_link() {
+    let mut model = Model::new(PUBLISHED_RATE, 1);
+    model.estimator.defer_measurement();
+    model.measure_load(Conditions { capacity_factor: 0.1, ..CLEAN }, 2);
+    assert!(model.estimator.get_rate() < 0.2 * PUBLISHED_RATE, "rate {}", model.estimator.get_rate());
+}
