@@ -198,6 +198,11 @@ impl LinkBudget {
         (self.air_time_share, self.measured_rate, self.busy_period) = (share, None, None);
     }
 
+    /// Forgets what was measured by a clock that has since stepped back to `now`.
+    pub fn reset_measurements(&mut self, now: Timestamp) {
+        (self.measured_rate, self.busy_period, self.drained_at) = (None, None, now);
+    }
+
     pub fn get_remaining_bytes(&self, now: Timestamp) -> u64 {
         // A robot raises the share of a half-duplex direction that has something to send.
         let rate = self.get_rate() / self.air_time_share * self.air_time_share.max(0.95);

@@ -86,6 +86,8 @@ pub struct LinkScheduler {
     retry_timer: Timer,
     grant_timer: Timer,
     ticked_at: Option<Timestamp>,
+    /// The latest clock reading of a flush or a poll since the last tick.
+    latest_used_at: Timestamp,
     /// How far this node's clock may be ahead, so that the contact ends that much later by it.
     clock_lead_ms: i64,
 }
@@ -115,6 +117,7 @@ impl LinkScheduler {
             retry_timer: Timer::started_at(context.now),
             grant_timer: Timer::started_at(context.now),
             ticked_at: None,
+            latest_used_at: context.now,
             clock_lead_ms: 0,
         }
     }
@@ -348,6 +351,7 @@ impl LinkScheduler {
         is_needed: impl Fn(&Transfer) -> bool,
         transfers: &mut Vec<Transfer>,
     ) {
+        self.latest_used_at = self.latest_used_at.max(now);
         let remaining_bytes = self.budget.get_remaining_bytes(now).saturating_sub(unsent_bytes);
         let had_grants = self.queue.has_grants();
         let mut link_bytes = 0;
@@ -392,6 +396,12 @@ impl LinkScheduler {
             self.clock_lead_ms = self.clock_lead_ms.saturating_add(gap_ms);
         } else if gap_ms < 0 {
             self.resends.shift_times(gap_ms);
+        }
+        // While the clock was ahead, if only between two ticks, nothing has seemed to fit, and the link has seemed to stall.
+        if std::mem::replace(&mut self.latest_used_at, context.now).saturating_sub(context.now) >= MIN_CLOCK_LEAD_MS {
+            self.budget.reset_measurements(context.now);
+            self.queue.retry_overflow(context.now);
+            self.expire_plan(context.now);
         }
         if has_stepped || self.budget.is_outdated(&context.config, self.peer, context.now) {
             self.reset_budget(context);
@@ -469,6 +479,7 @@ impl LinkScheduler {
     /// Appends this link's pending actions, and returns the control bytes among them. `is_stored` is false for a
     /// payload that this node has evicted since it was queued.
     pub fn flush(&mut self, now: Timestamp, is_stored: impl Fn(Alias) -> bool, actions: &mut Vec<Action>) -> u64 {
+        self.latest_used_at = self.latest_used_at.max(now);
         let earlier_count = self.messages.len();
         if let Some(cancelled) = self.queue.take_cancelled() {
             self.send_message(Message::Cancel(cancelled.to_encoded()).into_bytes(), false);

@@ -42,7 +42,6 @@ fn first_payload_waits_for_the_handshake_and_a_grant() {
 }
 
 #[test]
-#[should_panic(expected = "of the pass")]
 fn clock_that_steps_forward_and_back_between_two_ticks_costs_no_pass() {
     for tenths in 2000..2030 {
         let start_s = f64::from(tenths) / 10.0;
