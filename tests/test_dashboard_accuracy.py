@@ -188,6 +188,19 @@ def test_a_pending_line_differs_from_one_on_board(page: Page, survey: Survey, wi
     assert get_colour(page, "#map path.hazard.pending") != get_colour(page, "#map path.hazard:not(.pending)")
 
 
+def test_a_linked_withdrawal_is_not_drawn_once_it_is_retracted(page: Page, survey: Survey) -> None:
+    original_id = survey.put_hole("rover")
+    withdrawal_id = survey.put_hole("rover", b"withdrawal", supersedes=original_id, properties={"withdrawn": True})
+    open_area(page, survey.nodes["rover"])
+    page.get_by_title(f"Show {original_id}").click()
+    page.get_by_title(f"Show {withdrawal_id}").click()
+    expect(page.locator("#linked tbody")).to_have_attribute("data-key", withdrawal_id)
+    survey.change_manifest("retract", withdrawal_id)
+    expect(page.locator("#map-observations .hazard")).to_have_count(1)
+    assert page.locator("#map-observations .withdrawal").count() == 0
+    expect(page.locator("#answer")).to_contain_text("it is retracted")
+
+
 def test_a_linked_observation_follows_retractions(page: Page, survey: Survey) -> None:
     original_id = survey.put_hole("rover")
     correction_id = survey.put_hole("rover", b"correction", supersedes=original_id)

@@ -123,6 +123,8 @@ export class AnswerPanel {
     const { linkedId, unlisted } = this.#open;
     const observations = [...onBoard, ...headers, ...(unlisted ? [this.#buildObservation(unlisted, false)] : [])];
     const linked = observations.filter((observation) => observation.id === linkedId);
+    // A header does not say whether it is retracted, so only one that is superseded can be drawn without the answer.
+    const hiddenId = unlisted && !unlisted.superseded_by?.length ? unlisted.id : undefined;
     const kinds = Object.values(coverage);
     const onBoardCount = kinds.reduce((sum, kind) => sum + kind.observation_count, 0);
     const pendingCount = kinds.reduce((sum, kind) => sum + kind.pending_count, 0);
@@ -132,10 +134,12 @@ export class AnswerPanel {
       linkedId && linked.length === 0
         ? createElement("p", { id: "linked", class: "warning" }, `This node does not hold the payload of ${linkedId}.`)
         : this.#createList("linked", "Linked by a correction", linked, 1),
+      hiddenId ? createWarning("The linked observation is not drawn: it is retracted, or outside this answer.") : "",
       this.#createList("pending", "Known, without their payloads", headers, pendingCount),
       this.#createList("on-board", "On board, most useful first", onBoard, onBoardCount),
     );
-    this.#map.drawObservations(observations, this.#selectedId);
+    const drawn = observations.filter((observation) => observation.id !== hiddenId);
+    this.#map.drawObservations(drawn, this.#selectedId);
   }
 
   /**
