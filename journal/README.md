@@ -152,6 +152,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [The map's buttons covered hazards](dashboard-buttons-cover-hazards.md)
 - [The dashboard drew a grown hazard like a withdrawn one](dashboard-correction-looks-withdrawn.md)
 - [A slow download from the dashboard failed after a minute](dashboard-download-timeout.md)
+- [The dashboard drew a retracted withdrawal over its hazard](dashboard-draws-retracted-link.md)
 - [The dashboard showed a frozen answer as current](dashboard-frozen-after-pause.md)
 - [After a reset of the clock, the dashboard showed an old claim as new](dashboard-future-claim-looks-fresh.md)
 - [A pending hazard around the whole view left the map clear](dashboard-hides-enclosing-hazard.md)
@@ -341,7 +342,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A removed token passed while the disk was slow](removed-token-on-slow-disk.md)
 - [Two kinds with one index](renumbered-kinds.md)
 - [A link that reopened at once sent the verified prefix again](reopened-link-repeats-prefix.md)
-- [Reordering sometimes halves a link's goodput (open)](reordering-halves-goodput.md)
+- [Reordering halved a link's goodput](reordering-halves-goodput.md)
 - [A robot with a small cache downloaded the same payloads without end](repeated-intent-downloads-for-ever.md)
 - [A put that was repeated after its eviction counted twice](repeated-put-counts-twice.md)
 - [A node whose executable was replaced could not restart itself](replaced-executable-prevents-restart.md)
