@@ -9,6 +9,7 @@ use cairn_model::message::Offer;
 use cairn_model::storage::get_allocated_bytes;
 use cairn_model::transfer::TransferClass;
 
+use crate::admission::offers::OfferLimits;
 use crate::services::Services;
 use crate::timer::has_elapsed;
 
@@ -39,23 +40,31 @@ pub fn cancel_downloads(services: &mut Services, needed_bytes: u64) -> bool {
 }
 
 /// Cancels one stalled download of another link, if nothing else can make space for the first delivery of `offer`, which
-/// `peer` has sent. A slow link would otherwise keep a full robot's last space, and this one idle, for minutes.
-pub fn cancel_stalled_download(services: &mut Services, peer: NodeId, offer: &Offer) {
+/// `peer` has sent, or if downloads have used up the `reservable_bytes` of `limits`. A slow link would otherwise keep a full
+/// robot's last space, and this one idle, for minutes.
+pub fn cancel_stalled_download(services: &mut Services, peer: NodeId, offer: &Offer, limits: OfferLimits) {
     let Services { context, inventory, eviction, links, .. } = &*services;
-    let Some(evictable_bytes) = eviction.get_evictable_bytes(TransferClass::Delivery, context.now) else { return };
     if links[peer].receiver().last_payload_at().is_some() || inventory.has_reservations(peer) {
         return;
     }
+    let is_new =
+        |alias| !inventory.contains(alias) && !limits.declined.is_some_and(|declined| declined.contains(alias));
     let deliveries = offer.entries.iter().filter(|entry| entry.get_class() == TransferClass::Delivery);
-    let sizes = deliveries.filter(|entry| !inventory.contains(entry.alias())).map(|entry| entry.size_bytes);
-    let shortfall_bytes =
-        sizes.min().map_or(0, |size_bytes| inventory.get_shortfall_bytes(get_allocated_bytes(size_bytes)));
+    let sizes = deliveries.filter(|entry| is_new(entry.alias())).map(|entry| entry.size_bytes);
+    let Some(size_bytes) = sizes.min() else { return };
+    let shortfall_bytes = inventory.get_shortfall_bytes(get_allocated_bytes(size_bytes));
+    let evictable_bytes = eviction.get_evictable_bytes(TransferClass::Delivery, context.now);
+    if limits.reservable_bytes != Some(0) && evictable_bytes.is_none_or(|bytes| shortfall_bytes <= bytes) {
+        return;
+    }
     let is_stalled = |(granted_at, alias): &(Timestamp, Alias)| {
         has_elapsed(context.now, *granted_at, STALLED_GRANT_MS) && !inventory.custody().contains(*alias)
     };
-    if shortfall_bytes > evictable_bytes
-        && let Some((_, alias)) = inventory.list_downloads().into_iter().filter(is_stalled).max()
-    {
+    // Only the last grant of an offer exceeds `reservable_bytes`, so the largest one frees enough.
+    let get_rank = |(granted_at, alias): &(Timestamp, Alias)| {
+        (*granted_at, inventory.get_reservation(*alias).map(|reservation| reservation.allocated_bytes), *alias)
+    };
+    if let Some((_, alias)) = inventory.list_downloads().into_iter().filter(is_stalled).max_by_key(get_rank) {
         services.cancel_download(alias);
     }
 }

@@ -393,3 +393,18 @@ fn exceeded_capacity_evicts_no_copy_at_risk() {
     robot.pass_event(Event::CapacityChanged { capacity_bytes: 18 * get_allocated_bytes(SIZE_BYTES) });
     assert_eq!(robot.node.get_status().counters.evicted_count, 0);
 }
+
+#[test]
+fn first_delivery_of_a_link_takes_the_share_of_another_links_stalled_grant_after_two_losses() {
+    let mut robot = create_node(SECOND_ROBOT, SATELLITE);
+    report_wipes(&mut robot, SATELLITE, &[STATION, SECOND_STATION]);
+    let is_granted = |sequence: &u32| offer_item(&mut robot, SATELLITE, *sequence, Delivery) == OfferStatus::Granted;
+    assert_eq!((0..20).filter(is_granted).count(), 11);
+    robot.open_link(THIRD_STATION);
+    for (delay_ms, sequence, expected) in
+        [(3000, 20, OfferStatus::NoSpace), (5000, 20, OfferStatus::Granted), (8000, 21, OfferStatus::NoSpace)]
+    {
+        robot.advance_clock(delay_ms);
+        assert_eq!(offer_item(&mut robot, THIRD_STATION, sequence, Delivery), expected, "{delay_ms}");
+    }
+}
