@@ -166,3 +166,33 @@ fn upload_above_a_fifth_of_a_satellite_displaces_needed_copies_after_a_small_one
         |message: &Message| matches!(message, Message::Reply(reply) if reply.statuses().eq([OfferStatus::Granted]));
     assert!(satellite.sent.iter().any(is_grant));
 }
+
+/// Returns whether a satellite that is full of saved copies makes space for a payload that an intent names.
+fn evicts_for_named_payload(is_relaying: bool) -> bool {
+    let mut satellite = configure_small_node(Harness::new(SATELLITE).config, STATION);
+    if is_relaying {
+        request_relays(&mut satellite, STATION);
+    } else {
+        save_items(&mut satellite, STATION, &Vec::from_iter(0..21));
+    }
+    for sequence in 0..20 {
+        let class = if is_relaying { TransferClass::Replication } else { TransferClass::Delivery };
+        assert_eq!(offer_item(&mut satellite, STATION, sequence, class), OfferStatus::Granted);
+        satellite.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(STATION));
+    }
+    satellite.reopen_link(STATION, CYCLE_MS);
+    satellite.advance_clock(20_000);
+    let entry = OfferEntry::new(create_alias(20), SIZE_BYTES, &(0..SIZE_BYTES), TransferClass::Delivery);
+    let evicted_count = satellite.node.get_status().counters.evicted_count;
+    satellite.pass_message(STATION, Message::Offer(Offer { entries: vec![entry], is_immediate: true, top_score: 1.0 }));
+    satellite.advance_clock(20_000);
+    satellite.node.get_status().counters.evicted_count > evicted_count
+}
+
+/// A known issue. The station that offers the named payload holds every copy on the satellite.
+#[test]
+#[should_panic(expected = "the named payload waits")]
+fn named_payload_gets_space_on_a_satellite_that_is_full_of_relays() {
+    assert!(evicts_for_named_payload(false));
+    assert!(evicts_for_named_payload(true), "the named payload waits");
+}
