@@ -65,6 +65,8 @@ const MAX_RECEIPT_SHARE: f64 = 0.01;
 const MAX_BOOKING_SHARE: f64 = 0.25;
 /// Awaited receipts may take this fraction of what a download budget has left for payloads, on each link.
 const RECEIPT_BUDGET_DIVISOR: u64 = 4;
+/// Receipts that no station awaits may take this fraction of that, which is a hundredth of what is left.
+const ROUTINE_RECEIPT_DIVISOR: u64 = 25;
 /// Set in the subject of a booking for stations, so that it does not replace the booking of the same pass for robots.
 pub const RELAY_SUBJECT_BIT: u64 = 1 << 48;
 
@@ -207,10 +209,15 @@ impl HubView {
             ranked.sort_by(|left, right| right.0.total_cmp(&left.0));
             ranked.into_iter().take(STOCK_COUNT as usize).map(|(_, alias)| alias).collect()
         });
-        let mut selected = self.exposed.aliases().difference(listed).select_first(free_count);
-        selected.insert_all(&stock.difference(listed).difference(&selected).select_first(free_count - selected.len()));
-        selected
+        select_preferred(&self.exposed.aliases().difference(listed), &stock.difference(listed), free_count)
     }
+}
+
+/// Returns about `count` aliases, those of `preferred` first. [`AliasSet::select_first`] may return more than its `count`.
+fn select_preferred(preferred: &AliasSet, others: &AliasSet, count: u64) -> AliasSet {
+    let mut selected = preferred.select_first(count);
+    selected.insert_all(&others.difference(&selected).select_first(count.saturating_sub(selected.len())));
+    selected
 }
 
 /// Returns the newest `max_count` members of `aliases`, of those that are at most [`MAX_AGE_CYCLES`] old. Older
@@ -253,6 +260,8 @@ struct LinkState {
     needs_receipts: bool,
     /// What remains of the peer's [`RelayNeed::max_receipt_bytes`].
     max_receipt_bytes: u64,
+    /// What remains of the part of it that [`ROUTINE_RECEIPT_DIVISOR`] allows.
+    routine_receipt_bytes: u64,
     /// What this robot's download budget allows for payloads on this link. `None` without a limit.
     allowance_bytes: Option<u64>,
     /// What this robot held at its last list. `None` before the first.
@@ -316,6 +325,7 @@ impl RobotRelay {
         state.precedes_prefetch = need.precedes_prefetch;
         state.takes_records |= need.takes_records;
         state.max_receipt_bytes = need.max_receipt_bytes;
+        state.routine_receipt_bytes = need.max_receipt_bytes / ROUTINE_RECEIPT_DIVISOR;
         if context.fleet().get_role(peer) == Some(Role::Robot) {
             // The statement precedes each full list.
             state.peer_copies = None;
@@ -393,9 +403,16 @@ impl RobotRelay {
         let pass_bytes = link.budget().get_planning_bytes(link.opened_at()) as f64;
         let iter_receipts = || records.iter_kind(RecordKind::RECEIPT);
         let mut receipts = None;
-        if state.takes_records && !state.has_excess_receipts {
+        if (state.takes_records || state.routine_receipt_bytes > 0) && !state.has_excess_receipts {
             receipts = list_all_within(iter_receipts(), MAX_RECEIPT_SHARE * pass_bytes);
             state.has_excess_receipts = receipts.is_none();
+        }
+        if receipts.is_some() && !state.takes_records {
+            let listed = iter_receipts().chain(records.iter_kind(RecordKind::ARCHIVE));
+            let size_bytes: usize = listed.map(|record| record.as_bytes().len()).sum();
+            let remaining_bytes = state.routine_receipt_bytes.checked_sub(size_bytes as u64);
+            state.routine_receipt_bytes = remaining_bytes.unwrap_or(0);
+            receipts = receipts.filter(|_| remaining_bytes.is_some());
         }
         if receipts.is_none() && state.needs_receipts {
             // A short pass brings a part of them, and the next one resumes. The summaries follow the last.
@@ -627,6 +644,14 @@ mod tests {
 
     fn create_set(sequences: Range<u32>) -> AliasSet {
         sequences.map(create_alias).collect()
+    }
+
+    #[test]
+    fn preferred_copies_in_more_streams_than_the_count_leave_no_room_for_others() {
+        let create_first = |stream| Alias { stream: cairn_model::alias::StreamId(stream), sequence: 0 };
+        let preferred: AliasSet = (1..=3).map(create_first).collect();
+        assert_eq!(select_preferred(&preferred, &create_set(0..10), 2), preferred);
+        assert_eq!(select_preferred(&preferred, &create_set(0..10), 5).len(), 5);
     }
 
     #[test]

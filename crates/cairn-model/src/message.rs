@@ -322,8 +322,8 @@ pub struct RelayNeed {
     /// Asks for all receipts and relay bookings on the rest of this link. A robot with a download budget does not.
     #[prost(bool, tag = "5")]
     pub takes_records: bool,
-    /// A robot with a download budget takes this many bytes of receipts on the rest of this link, but only while a
-    /// relay request has `needs_receipts`.
+    /// A robot with a download budget takes this many bytes of receipts on the rest of this link while a relay request
+    /// has `needs_receipts`, and otherwise a twenty-fifth of them.
     #[prost(uint64, tag = "6")]
     pub max_receipt_bytes: u64,
 }

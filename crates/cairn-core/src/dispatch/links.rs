@@ -272,7 +272,7 @@ fn route_message(
         Message::Headers(message) => services.headers.handle_message(peer, message, services.context.now)?,
         Message::Relaying(aliases) => services.robot_relay.receive_list(peer, &aliases.to_set()?)?,
         Message::RelayNeed(need) => {
-            if need.takes_records {
+            if need.takes_records || need.max_receipt_bytes > 0 {
                 link.exchange_mut().request_announcement();
             }
             services.robot_relay.receive_need(&services.context, &services.inventory, peer, &need)?
@@ -348,10 +348,13 @@ fn receive_satellite_inventory(
 /// Notes that `peer` holds, or is being sent, the bytes of `transfer`.
 fn record_peer_copy(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeId, transfer: &Transfer) {
     let alias = transfer.item.alias;
-    let link = &mut services.links[peer];
+    let Services { inventory, links, .. } = services;
+    let link = &mut links[peer];
+    // `held` lacks the payloads of a station's retired streams.
+    let is_whole_here = || inventory.may_contain(alias) && !inventory.partials().contains_key(&alias);
     if !link.is_backbone()
         && transfer.range.end == transfer.item.size_bytes
-        && (transfer.range.start == 0 || services.inventory.held().contains(alias))
+        && (transfer.range.start == 0 || is_whole_here())
     {
         link.scheduler_mut().record_held(alias);
         role.handle_link_event(services, peer, LinkEvent::PayloadSent(transfer));

@@ -215,9 +215,11 @@ fn restarted_station_without_observations_compares_through_a_robot_with_a_downlo
     assert!(!stations[0].node.is_catching_up());
 }
 
+/// A receipt exceeds a hundredth of what a budget of 120 KB leaves for payloads, and fits in a quarter.
 #[test]
-fn robot_spends_its_download_budget_only_on_awaited_receipts_that_fit() {
-    assert_eq!(compare_through(create_limited_robot(1 << 30), false, |_| {}), (false, 0));
+fn robot_spends_over_a_hundredth_of_its_download_budget_only_on_awaited_receipts_that_fit() {
+    assert_eq!(compare_through(create_limited_robot(120_000), false, |_| {}), (false, 0));
+    assert_eq!(compare_through(create_limited_robot(120_000), true, |_| {}).1, 1);
     assert_eq!(compare_through(create_limited_robot(1000), true, |_| {}), (true, 0));
 }
 
@@ -275,7 +277,6 @@ fn receipts_cross_a_robot_whose_download_budget_a_client_has_set() {
 }
 
 #[test]
-#[should_panic(expected = "no station learns that the observation is saved")]
 fn receipts_cross_a_robot_with_a_configured_download_budget() {
     assert!(carries_receipt(Harness::new(SECOND_ROBOT)));
     assert!(carries_receipt(create_limited_robot(1 << 30)), "no station learns that the observation is saved");

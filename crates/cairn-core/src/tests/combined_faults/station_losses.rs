@@ -8,7 +8,7 @@ use crate::persistence::EntryKey;
 use crate::status::CustodyState;
 
 /// Returns two whole stations that have receipted `sequences`.
-fn create_holders(sequences: &[u32]) -> [Harness; 2] {
+pub fn create_holders(sequences: &[u32]) -> [Harness; 2] {
     let [mut station, mut other] = [STATION, SECOND_STATION].map(Harness::new);
     for station in [&mut station, &mut other] {
         sequences.iter().for_each(|sequence| station.store_in_custody(*sequence));
@@ -22,7 +22,7 @@ fn corrupt_payload(station: &mut Harness, sequence: u32) {
     station.pass_event(Event::Corrupted { alias: create_alias(sequence), size_bytes: SIZE_BYTES });
 }
 
-fn advance_cycles(station: &mut Harness, cycle_count: i64) {
+pub fn advance_cycles(station: &mut Harness, cycle_count: i64) {
     (0..8 * cycle_count).for_each(|_| station.advance_clock(CYCLE_MS / 8));
 }
 
