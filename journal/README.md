@@ -268,6 +268,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A robot that could not write kept its claim after an undone retraction](marks-outlive-undone-retraction.md)
 - [A station that lost a segment file raised no alert](missing-segment-raises-no-alert.md)
 - [A mount hid the packs of a stopped station](mount-hides-packs-of-stopped-station.md)
+- [A named payload waits on a satellite that is full of relays (open)](named-payload-waits-behind-relays.md)
 - [A small satellite never took a large upload](needed-copies-stop-uploads.md)
 - [A satellite kept its space for relayed copies, and refused last copies](needed-share-refuses-last-copies.md)
 - [A station panicked when a neighbour stopped](neighbor-restart-panics-station.md)
@@ -358,6 +359,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A robot that restarted often never saved some of its puts](restarts-stall-uploads.md)
 - [A restored station listed its backup as the whole archive](restored-station-lists-backup-as-whole.md)
 - [Retired observations stayed `saved` during an outage](retired-observation-is-saved-in-outage.md)
+- [A station offered a robot the same declined payloads for a whole pass](retired-ranges-fill-every-plan.md)
 - [After a step of the clocks, an origin on a lasting link never heard of a save](retired-receipt-is-not-announced-again.md)
 - [A comparison waited for a retired receipt](retired-receipt-stays-awaited.md)
 - [Retracted corrections displaced the mark of a valid one](retracted-corrections-displace-mark.md)
@@ -396,7 +398,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A scan of another kind hid a terrain scan](scan-hidden-by-other-kind.md)
 - [A robot that ran two hours a day was not scrubbed weekly](scrub-follows-uptime.md)
 - [A second loss of a repaired payload was not announced](second-loss-is-not-announced.md)
-- [The second of two overlapping passes idles on a small robot (open)](second-pass-idles-on-small-robot.md)
+- [The second of two overlapping passes idled on a small robot](second-pass-idles-on-small-robot.md)
 - [A claim kept a shared clock lead after the clocks were corrected](shared-clock-lead-postdates-claim.md)
 - [A silent or slow archive](silent-archive.md)
 - [A robot with two links sent a station neither its last copy nor anything else](simultaneous-links-withhold-last-copy.md)
@@ -417,6 +419,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A station forgot a pending hazard, and claimed the whole history without it](station-forgets-pending-hazard.md)
 - [A station's intent for a named area missed the hazards at its edge](station-intent-misses-edge.md)
 - [A station said `saved` for an observation that only it held](station-says-saved-before-any-receipt.md)
+- [A station's count of copies for a robot underflowed](stock-count-underflows.md)
 - [A stop forgot a failed mark of custody](stop-forgets-failed-custody-mark.md)
 - [A claim about summaries counted for headers](summary-claim-counts-for-headers.md)
 - [A scan at the edge of an area was neither known nor fetched](summary-without-footprint.md)
