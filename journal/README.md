@@ -126,6 +126,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A certificate with a byte order mark was called a wrong pair](certificate-with-byte-order-mark.md)
 - [The checker demanded what no node could have done](checker-judges-in-hindsight.md)
 - [One condition for a claim of completeness](claim-condition.md)
+- [A claim arrived before a redrawn area, or a kind that became distinct](claim-outruns-areas-and-kinds.md)
 - [A claim arrived before the retraction of an id](claim-outruns-retracted-id.md)
 - [Claims that travelled ahead of their manifest](claims-ahead-of-manifest.md)
 - [A clash of enrolments withheld an unrelated retraction](clash-withholds-retraction.md)

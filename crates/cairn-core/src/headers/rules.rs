@@ -1,12 +1,13 @@
-//! What the manifest's kinds and retractions mean for headers.
+//! What the manifest's kinds, retractions and areas mean for headers.
 
 use std::ops::Range;
 
 use cairn_model::Timestamp;
 use cairn_model::completeness::{hash_filtering_retractions, hash_kind_names, hash_retracted_periods};
-use cairn_model::fleet::{Fleet, NodeId};
+use cairn_model::fleet::{Area, Fleet, NodeId};
 use cairn_model::grid::Resolution;
 use cairn_model::value::{Kind, KindId, KindSet};
+use geo::CoordsIter as _;
 
 /// Headers are retained for at least this many cycles, which is long enough to cross the fleet.
 const MIN_RETENTION_CYCLES: i64 = 8;
@@ -23,8 +24,14 @@ pub struct HeaderRules {
     retracted_periods: Vec<(NodeId, Range<Timestamp>)>,
     /// One for each of `retracted_periods`, sorted and without repeats.
     retraction_hashes: Vec<u64>,
-    /// See [`hash_filtering_retractions`].
+    /// Covers what changes an answer but not a table: [`hash_filtering_retractions`], and the areas in any order.
     filtering_digest: u64,
+}
+
+fn hash_area(area: &Area) -> u64 {
+    let mut bytes = area.name.as_bytes().to_vec();
+    bytes.extend(area.geometry.coords_iter().flat_map(|vertex| [vertex.x, vertex.y]).flat_map(f64::to_be_bytes));
+    u64::from_be_bytes(*blake3::hash(&bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
 impl HeaderRules {
@@ -40,7 +47,11 @@ impl HeaderRules {
             retention_ms: distinct_kinds.map(get_max_age_ms).fold(MIN_RETENTION_CYCLES * fleet.cycle_ms, i64::max),
             retracted_periods: fleet.retractions.periods.clone(),
             retraction_hashes: hash_retracted_periods(fleet),
-            filtering_digest: hash_filtering_retractions(fleet),
+            filtering_digest: fleet
+                .areas
+                .iter()
+                .map(hash_area)
+                .fold(hash_filtering_retractions(fleet), u64::wrapping_add),
         }
     }
 

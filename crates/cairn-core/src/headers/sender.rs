@@ -110,10 +110,11 @@ impl HeaderSender {
 
     /// Returns whether the queue is empty, and the peer means the same by a claim as this node. A node of release
     /// 0.2.0 dates headers differently, and one with other retractions may need a header that this node has deleted,
-    /// or hide from its answers a hazard that this node lists.
+    /// or hide from its answers a hazard that this node lists. So may one with other areas, or without a distinct kind.
     pub fn may_claim(&self, rules: &HeaderRules) -> bool {
         self.queue.is_empty()
             && self.queue.request().encoding == BatchEncoding::Compact
+            && rules.distinct_kinds().0 & !self.queue.request().distinct_kinds.0 == 0
             && self.retraction_digest == rules.compute_retraction_digest()
             && self.filtering_digest.is_none_or(|digest| digest == rules.filtering_digest())
     }

@@ -2,7 +2,7 @@
 
 use cairn_model::Timestamp;
 use cairn_model::alias::Alias;
-use cairn_model::fleet::{NodeId, Retractions};
+use cairn_model::fleet::{Area, NodeId, Retractions};
 use cairn_model::value::KindId;
 
 use super::harness::*;
@@ -359,6 +359,35 @@ fn no_claim_crosses_between_manifests_that_differ_in_a_retracted_id_or_a_contest
             fleet.run_seconds(10);
             assert_complete(&fleet, hole);
         }
+    }
+}
+
+#[test]
+fn no_claim_reaches_a_node_that_lacks_a_redrawn_area_or_a_distinct_kind() {
+    let set_area = |fleet: &mut TestFleet, east: f64| {
+        let geometry = geo::Rect::new((-150.05, 68.0), (east, 68.03)).to_polygon().into();
+        let area = Area::new("valley".into(), geometry, fleet.manifest.model.resolution);
+        fleet.manifest.areas = [area].into_iter().collect();
+    };
+    for (is_area_changed, current_count) in [(false, 1), (false, 2), (true, 1), (true, 2)] {
+        let (mut fleet, path) = (TestFleet::new(), [STATION, SATELLITE, ROVER]);
+        let hole = archive_capture(&mut fleet, HOLE, 0, 0, PayloadSource::Upload);
+        set_area(&mut fleet, -149.95);
+        fleet.publish_manifest(path);
+        if is_area_changed {
+            set_area(&mut fleet, -149.9);
+            fleet.publish_manifest(path[..current_count].iter().copied());
+        } else {
+            set_distinct(&mut fleet, SCAN, path[..current_count].iter().copied());
+        }
+        fleet.open_link(STATION, SATELLITE);
+        fleet.open_link(SATELLITE, ROVER);
+        fleet.run_seconds(30);
+        assert_eq!(fleet.find_completeness(ROVER, 0, HOLE), None, "{is_area_changed} {current_count}");
+
+        fleet.publish_manifest(path);
+        fleet.run_seconds(10);
+        assert_complete(&fleet, hole);
     }
 }
 
