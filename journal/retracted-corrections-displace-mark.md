@@ -17,6 +17,13 @@ the least time between their neighbours. So a correction between two floods keep
 The observation then counts as current until the node fetches that header again. No bounded choice avoids it, because any correction
 can turn out to be the only one that is not retracted. Without a bound, a robot that puts corrections in a loop would fill every disk.
 `each_of_a_run_of_three_thousand_deleted_corrections_keeps_its_mark` is expected to fail.
+A node forgets only a correction whose header it lacks, and that [limits its claims of every kind](correction-of-other-kind-escapes-claim.md).
+So the answer says `lacks_history` until the header returns. A scan has no claim, and only its `known.since` rises.
+
+| Rejected | Why |
+| --- | --- |
+| Keeping a mark whenever some corrections are forgotten | The forgotten ones are usually retracted too. A faulty robot would then have withdrawn a hazard for good. |
+| Evicting the observation with its corrections | A faulty robot could delete any hazard from the others' answers, and a robot cannot evict its unsaved ones. |
 
 **Tests.** `a_deleted_correction_between_sixteen_retracted_ones_keeps_its_mark`, `runs_of_corrections_displace_no_mark_from_before_between_or_after_them`
 and `retracted_corrections_displace_no_mark_from_among_them` in `crates/cairn-store/tests/store/area_scans.rs`.

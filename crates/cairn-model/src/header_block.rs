@@ -162,6 +162,12 @@ impl HeaderBlock {
         global.map_or(0, |(_, bits)| bits & self.select_shared_bits())
     }
 
+    /// Returns the corrections, and the other headers whose footprints are too wide for a fine zone.
+    pub fn select_possible_corrections(&self, resolution: Resolution) -> u64 {
+        let zones = self.zone_bits.iter().filter(|(zone, _)| zone.can_have_corrections(resolution));
+        zones.fold(0, |all, (_, bits)| all | bits) & !self.summary_bits
+    }
+
     /// Lists the members in `bits` under `kind`, and under no other.
     pub fn set_kind(&mut self, bits: u64, kind: KindId) {
         self.kind_bits.iter_mut().for_each(|kind_bits| *kind_bits &= !bits);

@@ -56,6 +56,11 @@ impl Zone {
         Self::find_smallest(position, extent_m, &list_levels(resolution)[1..])
     }
 
+    /// Returns whether this can be a result of [`Self::for_correction`].
+    pub fn can_have_corrections(self, resolution: Resolution) -> bool {
+        CellIndex::try_from(self.0).map_or(true, |cell| cell.resolution() == list_levels(resolution)[1])
+    }
+
     fn find_smallest(position: Position, extent_m: f64, levels: &[Resolution]) -> Self {
         let level = levels.iter().find(|level| extent_m <= MAX_EXTENT_IN_EDGES * level.edge_length_m());
         level.map_or(Self::GLOBAL, |level| Self(position.to_lat_lng().to_cell(*level).into()))

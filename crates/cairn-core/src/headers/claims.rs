@@ -28,6 +28,7 @@ use cairn_model::header_message::{GridIndexList, HeaderClaim};
 use cairn_model::value::{KindSet, MAX_KIND_COUNT};
 use cairn_model::zone::Zone;
 
+use super::rules::HeaderRules;
 use super::scope::{Priority, Scope, decode_zones, encode_zones};
 use crate::timer::has_elapsed;
 
@@ -42,6 +43,12 @@ fn iter_kind_indexes(kinds: KindSet) -> impl Iterator<Item = u32> {
     (0..MAX_KIND_COUNT as u32 - kinds.0.leading_zeros()).filter(move |index| kinds.contains_index(*index as usize))
 }
 
+/// Returns the kinds whose answers depend on the members `bits` of `block`. A correction can mark an observation of any kind.
+fn collect_affected_kinds(block: &HeaderBlock, bits: u64, rules: &HeaderRules) -> KindSet {
+    let has_correction = bits & block.select_possible_corrections(rules.resolution()) != 0;
+    KindSet(block.collect_kinds(bits).0 | if has_correction { rules.get_all_kinds().0 } else { 0 })
+}
+
 /// By kind: the latest capture time among headers that are missing.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Omissions(BTreeMap<u32, Timestamp>);
@@ -53,9 +60,9 @@ impl Omissions {
     }
 
     /// Returns the omission of the members `bits` of `block`.
-    fn from_block(block: &HeaderBlock, bits: u64) -> Self {
+    fn from_block(block: &HeaderBlock, bits: u64, rules: &HeaderRules) -> Self {
         let mut omissions = Self::default();
-        omissions.record_omission(block.collect_kinds(bits), block.latest_at);
+        omissions.record_omission(collect_affected_kinds(block, bits, rules), block.latest_at);
         omissions
     }
 
@@ -321,14 +328,14 @@ impl RobotMarks {
     }
 
     /// Keeps the marks true without the members of `deleted`.
-    fn record_deletion(&mut self, deleted: &HeaderBlock, scope: &Scope) {
+    fn record_deletion(&mut self, deleted: &HeaderBlock, scope: &Scope, rules: &HeaderRules) {
         for (zone, bits) in &deleted.zone_bits {
             for mark in &mut self.0 {
                 let Ok(index) = mark.zones.binary_search(&zone.0) else { continue };
                 if scope.get_priority(*zone) == Priority::Unrequested {
                     mark.zones.remove(index);
                 } else {
-                    Omissions::from_block(deleted, *bits).raise_since(&mut mark.kinds);
+                    Omissions::from_block(deleted, *bits, rules).raise_since(&mut mark.kinds);
                     mark.history_tiles.clear();
                 }
             }
@@ -346,15 +353,17 @@ pub enum Claims {
 }
 
 impl Claims {
-    pub fn record_deletion(&mut self, deleted: &HeaderBlock, scope: &Scope) {
+    pub fn record_deletion(&mut self, deleted: &HeaderBlock, scope: &Scope, rules: &HeaderRules) {
         match self {
-            Self::Station(claims) => claims.record_omission(deleted.collect_kinds(u64::MAX), deleted.latest_at),
+            Self::Station(claims) => {
+                claims.record_omission(collect_affected_kinds(deleted, u64::MAX, rules), deleted.latest_at)
+            }
             Self::Satellite(Some((claim, _))) => {
-                Omissions::from_block(deleted, u64::MAX).raise_since(&mut claim.kinds);
+                Omissions::from_block(deleted, u64::MAX, rules).raise_since(&mut claim.kinds);
                 claim.history_tiles = None;
             }
             Self::Satellite(None) => {}
-            Self::Robot(marks) => marks.record_deletion(deleted, scope),
+            Self::Robot(marks) => marks.record_deletion(deleted, scope, rules),
         }
     }
 

@@ -279,6 +279,8 @@ impl HeaderLink {
             limits: decode_limits(&part, role == Role::Robot || peer_role == Role::Robot, rules, now),
             pending,
             distinct_kinds: peer_kinds,
+            all_kinds: rules.get_all_kinds(),
+            resolution: rules.resolution(),
             encoding,
         };
         let mut queue = HeaderQueue::new(table.index(), request);

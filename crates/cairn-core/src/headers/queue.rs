@@ -11,6 +11,7 @@ use std::ops::Range;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet, SEQUENCE_LIMIT, StreamId};
 use cairn_model::fleet::NodeId;
+use cairn_model::grid::Resolution;
 use cairn_model::header_block::{BlockKey, HeaderBlock};
 use cairn_model::header_message::{AliasWord, BatchEncoding};
 use cairn_model::sequence_set::SequenceSet;
@@ -58,8 +59,16 @@ impl AgeLimits {
         Some(latest_at) <= self.by_source.get(&source).and_then(|limits| *limits.get(priority)?)
     }
 
-    fn exceeds_max_age(&self, priority: Priority, kind: KindId, latest_at: Timestamp) -> bool {
-        priority == Priority::Speculative && Some(&latest_at) <= self.by_kind.get(usize::from(kind.0))
+    /// Returns the members of a block that are too old, if they have `kind`. A correction can mark an observation of any
+    /// kind, so `correction_bits` have the longest limit.
+    fn select_old_bits(&self, priority: Priority, kind: KindId, latest_at: Timestamp, correction_bits: u64) -> u64 {
+        if priority != Priority::Speculative || Some(&latest_at) > self.by_kind.get(usize::from(kind.0)) {
+            0
+        } else if self.by_kind.iter().all(|start_at| latest_at <= *start_at) {
+            u64::MAX
+        } else {
+            !correction_bits
+        }
     }
 }
 
@@ -74,6 +83,9 @@ pub struct PeerRequest {
     pub pending: AliasSet,
     /// The kinds that are distinct in the peer's manifest. It has no use for their summaries.
     pub distinct_kinds: KindSet,
+    /// Those of this node's manifest.
+    pub all_kinds: KindSet,
+    pub resolution: Resolution,
     pub encoding: BatchEncoding,
 }
 
@@ -250,7 +262,8 @@ impl HeaderQueue {
     }
 
     fn add_block(&mut self, key: BlockKey, block: &HeaderBlock, lacking_bits: u64, lists_skipped: bool) {
-        let PeerRequest { scope, limits, pending, distinct_kinds, encoding, .. } = &self.request;
+        let PeerRequest { scope, limits, pending, distinct_kinds, all_kinds, resolution, encoding, .. } = &self.request;
+        let correction_bits = block.select_possible_corrections(*resolution);
         let (latest_at, distinct_bits) = (block.latest_at, block.select_kind_bits(*distinct_kinds));
         // A peer that reads no summaries skips their aliases.
         let (unusable_bits, mut skipped_bits) = match encoding {
@@ -267,17 +280,20 @@ impl HeaderQueue {
             let pending_bits = if lacks_space { 0 } else { pending.get_word(key.stream, key.index) };
             let (mut is_zone_requested, mut old_bits) = (false, 0);
             for (kind, kind_bits) in block.iter_kinds() {
-                let (bits, is_too_old) = (zone_bits & kind_bits, limits.exceeds_max_age(priority, kind, latest_at));
+                let (bits, too_old_bits) =
+                    (zone_bits & kind_bits, limits.select_old_bits(priority, kind, latest_at, correction_bits));
                 let requested_bits =
-                    bits & !unusable_bits & if is_declined || is_too_old { pending_bits } else { u64::MAX };
+                    bits & !unusable_bits & (pending_bits | if is_declined { 0 } else { !too_old_bits });
                 is_zone_requested |= requested_bits != 0;
-                old_bits |= if is_too_old { bits & lacking_bits & !unusable_bits } else { 0 };
+                old_bits |= bits & too_old_bits & lacking_bits & !unusable_bits & !correction_bits;
                 if requested_bits & lacking_bits != 0 {
                     word.sent_bits |= requested_bits & lacking_bits;
                     word.priority = word.priority.max(priority);
                 }
-                if bits & !requested_bits & lacking_bits != 0 {
-                    omissions.record_omission(KindSet::from_iter([kind]), latest_at);
+                let omitted_bits = bits & !requested_bits & lacking_bits;
+                if omitted_bits != 0 {
+                    let other_kinds = if omitted_bits & correction_bits != 0 { all_kinds.0 } else { 0 };
+                    omissions.record_omission(KindSet(other_kinds | 1 << kind.0), latest_at);
                     // A claim of history has a header for each payload in its tiles, so no unusable summary limits it.
                     self.has_declined_history |= is_declined && priority == Priority::Declared;
                 }

@@ -639,7 +639,7 @@ impl HeaderTable {
             }
             // Otherwise an earlier claim with the whole history would hide from answers that the table declines headers.
             for block in victims.iter().filter_map(|key| self.index.get_block(*key)) {
-                self.claims.record_deletion(&block.content, &self.scope);
+                self.claims.record_deletion(&block.content, &self.scope, rules);
             }
             self.needs_update = true;
             return true;
@@ -698,7 +698,7 @@ impl HeaderTable {
         for key in keys {
             let Some(block) = self.index.remove_block(*key) else { continue };
             if !is_retracted(*key, &block, rules) {
-                self.claims.record_deletion(&block, &self.scope);
+                self.claims.record_deletion(&block, &self.scope, rules);
                 has_deletions = true;
             }
             if matches!(self.claims, Claims::Station(_)) {

@@ -1,4 +1,5 @@
 mod claims;
+mod corrections;
 mod floods;
 mod grouping;
 mod harness;

@@ -3,6 +3,7 @@
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, StreamId};
 use cairn_model::fleet::NodeId;
+use cairn_model::grid::Resolution;
 use cairn_model::header_block::{BlockKey, HeaderBlock};
 use cairn_model::header_message::{AliasWord, BatchEncoding};
 use cairn_model::value::KindSet;
@@ -59,6 +60,8 @@ fn with_ten_million_items_a_request_is_small_and_only_the_difference_is_queued()
             limits,
             pending: Default::default(),
             distinct_kinds,
+            all_kinds: distinct_kinds,
+            resolution: Resolution::Ten,
             encoding,
         },
     );
