@@ -19,6 +19,16 @@ size of each gain and not an exact ratio. The whole script has not been timed on
 
 All six fleets at once passed on 6 cores, so 4 cores each leaves a margin.
 
+## The Python tests side by side
+
+By release 0.4.0, one pytest process took 731 s of a run's 1,494, on about half a core. `scripts/test` runs five groups of files in two
+stages, one process for each 8 cores and one more. The same 253 tests took 361 s on 32 cores, at a load average of 70 (one run).
+
+| Stage | Groups | Why together |
+| --- | --- | --- |
+| 1 | The cases; the archive | The archive's tests free their ports at restarts, and the cases have networks of their own. |
+| 2 | ROS; the dashboard; the rest | Each has its own fleet, whose launcher reserves its ports. The discovery tests copy the mounts, so they stay apart from the cases. |
+
 ## Not done
 
 - Running test binaries or linters beside the wall-clock tests: the fault search fills every core, and at speed 25 the
