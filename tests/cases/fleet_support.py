@@ -198,7 +198,16 @@ class Fleet(contextlib.AbstractContextManager):
         self.blocked.discard(names[0] if len(names) == 1 else frozenset(names))
 
     def get_time(self):
-        return (time.time() - self.real_start_s) * self.speed + self.skipped_s
+        return max(0, time.time() - self.real_start_s) * self.speed + self.skipped_s
+
+    @contextlib.contextmanager
+    def hold_clocks(self):
+        """Keep every clock at time zero, so that a slow set-up misses no contact. No node may have started yet."""
+        self.real_start_s = time.time() + DAY_S
+        self.skip_time(0)
+        yield
+        self.real_start_s = time.time()
+        self.skip_time(0)
 
     def set_clock_offset(self, name, offset_s):
         self.offsets_s[name] = offset_s

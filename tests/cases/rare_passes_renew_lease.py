@@ -28,12 +28,14 @@ for start_s in range(FIRST_PASS_S, FIRST_PASS_S + (CYCLE_COUNT + 4) * CYCLE_S, C
         if pair[0] != "robot-0" or (start_s - FIRST_PASS_S) // CYCLE_S % INTERVAL_CYCLES == 0:
             contacts.append((*pair, 2e6, start_s + offset_s, start_s + offset_s + 25))
 quotas = {**dict.fromkeys(["robot-0", "robot-1", *satellites, *stations], 2e8), "station-0": 4e6}
-with Fleet(get_base_port(11160), quotas, contacts, speed=30, cycle_s=CYCLE_S) as fleet:
-    for index in range(80):
-        fleet.put_observation("robot-1", 50000, kind="terrain_scan", lat=60 + index * 1e-3)
+with Fleet(get_base_port(11160), quotas, contacts, speed=30, cycle_s=CYCLE_S, is_started=False) as fleet:
     put_scan = lambda index: fleet.put_observation("robot-0", 100000, kind="terrain_scan", lat=66 + index * 1e-3)
-    ids, later_ids = [put_scan(index) for index in range(5)], []
-    require_setup(fleet.get_time() < FIRST_PASS_S + 10, "puts before the end of the first pass")
+    with fleet.hold_clocks():
+        for name in quotas:
+            fleet.start_node(name)
+        for index in range(80):
+            fleet.put_observation("robot-1", 50000, kind="terrain_scan", lat=60 + index * 1e-3)
+        ids, later_ids = [put_scan(index) for index in range(5)], []
     for index in range(CYCLE_COUNT):
         fleet.sleep_for(FIRST_PASS_S + index * CYCLE_S + 27 - fleet.get_time())
         if index == 0:

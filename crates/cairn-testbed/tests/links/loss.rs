@@ -100,9 +100,30 @@ async fn dial_whose_answer_is_lost_is_replaced_before_its_timeout() {
     assert!(duration < Duration::from_secs(6), "the first dial lasted {duration:?}");
 }
 
+/// Never returns while this thread runs at least every 500 ms.
+async fn wait_for_host_stall() {
+    loop {
+        let started_at = Instant::now();
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        if started_at.elapsed() > Duration::from_millis(500) {
+            return;
+        }
+    }
+}
+
 /// From 2 s into an outage until the idle timeout, a doubling timeout sends one pair of probes, and a fixed one about 20.
 #[tokio::test]
 async fn unacknowledged_data_is_probed_without_back_off() {
+    for _ in 0..10 {
+        if let Some(late_count) = count_late_probes().await {
+            return assert!(late_count >= 8, "late_count {late_count}");
+        }
+    }
+    panic!("the host stalled during each of 10 outages");
+}
+
+/// Returns `None` if the host stalled during the outage, which suppresses probes and makes early ones seem late.
+async fn count_late_probes() -> Option<usize> {
     let (mut network, proxy) = Proxy::create(1.0).await;
     let [robot, satellite] = start_pair(&network);
     let id = put_observation(robot.handle(), 1, 1000).await.unwrap().id;
@@ -119,10 +140,13 @@ async fn unacknowledged_data_is_probed_without_back_off() {
         }
         datagram.find_dial_id().is_none().then_some(false)
     };
-    proxy.forward_datagrams(drop_all).await;
+    tokio::select! {
+        biased;
+        () = wait_for_host_stall() => return None,
+        () = proxy.forward_datagrams(drop_all) => {}
+    }
     let is_late = |time: &&Instant| **time > send_times[0] + Duration::from_secs(2);
-    let late_count = send_times.iter().filter(is_late).count();
-    assert!(late_count >= 8, "late_count {late_count}");
+    Some(send_times.iter().filter(is_late).count())
 }
 
 /// A known issue. On a link that carries 160 datagrams a second, the robot's dials of the first 20 s have about 25.
