@@ -142,6 +142,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A corrected clock made a linked node look silent](corrected-clock-makes-node-look-silent.md)
 - [After a step back of its clock, a sender resent nothing on a lasting link](corrected-clock-stops-resends.md)
 - [A corrected scan hid a valid one, and counted as coverage](corrected-scan-hides-valid-scan.md)
+- [A claim about hazards did not cover their corrections of other kinds](correction-of-other-kind-escapes-claim.md)
 - [A correction of a kind that the manifest lacked left no mark](correction-of-unknown-kind-leaves-no-mark.md)
 - [Coverage counted no hazard while the answer listed one](coverage-omits-listed-hazard.md)
 - [An area with hazards was grey, as if never observed](coverage-omits-pending-hazards.md)
@@ -213,6 +214,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A full robot of 0.1.0 did not upgrade by itself](full-robot-of-first-release-cannot-upgrade.md)
 - [A full robot downloaded the same large payloads in every pass](full-robot-repeats-large-downloads.md)
 - [A full satellite refused or evicted the payloads that an intent names](full-satellite-delays-named-payloads.md)
+- [Some observations never reach a station while another stays full](full-station-starves-relays.md)
 - [A station with a full table claimed a history that it had deleted](full-station-table-hides-pending-hazard.md)
 - [A full table stored headers that its next write deleted](full-table-flips-headers.md)
 - [A correction that is dated in the future hid a hazard](future-correction-hides-hazard.md)
@@ -256,6 +258,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A link kept what was decided when it opened](link-keeps-opening-terms.md)
 - [Stations with new disks that linked to each other refused later robots](linked-new-disks-refuse-all-robots.md)
 - [A listing cursor survived a rollback, and repeated rows](listing-cursor-survives-rollback.md)
+- [The checker counted the space of a deleted copy](loads-count-deleted-copy.md)
 - [Longer dials delayed a fast link with a high loss](long-dials-delay-lossy-pass.md)
 - [An outage of over 16 cycles stopped protecting last copies](long-outage-stops-protecting-last-copies.md)
 - [A pass idled once it had carried its planned volume](long-pass-idles-after-plan.md)
@@ -427,6 +430,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [One station's superseded key stopped all saving](superseded-key-stops-saving.md)
 - [A retraction that an old backup superseded did not spread](superseded-page-does-not-spread.md)
 - [A superseded scan kept a robot from getting the valid one](superseded-scan-blocks-replacement.md)
+- [Two tests depended on the speed of the host](tests-count-host-stalls.md)
 - [A thin footprint across the antimeridian was empty in GeoParquet](thin-footprint-across-antimeridian.md)
 - [A robot of 0.3.0 gets the summaries of thin scans at each request (open)](thin-summaries-repeat-for-previous-release.md)
 - [A title with a year was refused as a data row](title-is-taken-for-data.md)

@@ -1,36 +1,44 @@
 # The checks that were loosened, judged again
 
-By an independent reviewer, a model. [The audit](audit.md) lists the changes. "Confirmed" means that the stricter form demands what no promise does, or what no node could do.
+By two independent reviewers, models. [The audit](audit.md) lists the changes. "Confirmed" means that the stricter form demands what no promise does, or what no node could do.
 A verdict rests on reading unless it names a run or a test.
 
 | Check | Verdict | Why |
 | --- | --- | --- |
 | The audit excused `complete_through` for good after a shared clock lead | **Tightened** | It did. The excuse needs a lead that the answering node still has, or a correction that a stopped node could miss. Seeds 34 and 710, on real processes, have no violation of it, and it finds 288 and 386 planted ones, against 42 and 81. |
-| The checker did the same, for leads at any time of the run | **Tightened** | Likewise: `shared_clock_lead_excuses_complete_through_only_until_a_node_could_notice_its_correction`. No false claim in 200 seeds with wrong clocks. |
-| No recovery is due at a station whose reads fail for good | **Tightened** | That also excused a wipe, which needs no read. It applies only beside corruption: `station_that_cannot_read_need_not_repair_corruption_but_must_recover_from_a_wipe`. |
+| The checker did the same, for leads at any time of the run | **Tightened** | Likewise. Only the outage in which the correction falls can hide it: `shared_clock_lead_excuses_complete_through_only_until_a_node_could_notice_its_correction` and `only_the_outage_at_a_correction_can_hide_a_shared_clock_lead`. No false claim in 300 seeds with wrong clocks and restarts. |
+| No recovery is due at a station whose reads fail for good | **Tightened** | That also excused a wipe, which needs no read. It applies only to a copy that may be corrupt without the station's knowledge: `station_that_cannot_read_need_not_repair_corruption_but_must_recover_from_a_wipe`. |
 | A station may stay `catching_up` if a disabled one has an only copy | **Tightened** | A full station can still send. Only failing reads excuse it. None of 300 seeds with endless faults needs more. |
-| The search leaves out disabled nodes | Tightened, and otherwise **looser** | A satellite without any fault could count as disabled. Rules A and B still judge a full station as a sender and an unreadable one as a receiver, but nothing judges their status. CI ran no seed with endless faults; it runs 40. |
+| The search leaves out disabled nodes | **Restored** | A full node is judged as a sender, an unreadable station as a receiver, and both by their status: `node_that_cannot_write_must_send_and_one_that_cannot_read_must_receive`. Only dead nodes and satellites without a downlink are left out. CI runs 40 seeds with endless faults, and accepts a starved intent only beside a killed station and a satellite that is smaller than the captures. |
 | Each range that arrives restarts the 20 s for a replica | Confirmed | Sending it twice is waste. `arriving_ranges_excuse_an_idle_station_only_until_they_stop` plants a stalled sender, a slow one and an idle first station. |
 | A wipe or rollback makes a node forget receipts | Confirmed | It cannot know them. The excuse ends when they could have arrived again. |
 | c0a28ef: deliveries may take what pinned payloads gave up, down to a sixteenth | Confirmed | The old assertion fails today: it keeps nearly a third of that robot empty while a pass idles, against promise 4. A delivery still displaces nothing pinned, and a put displaces it. No promise bounds a put's time. |
 | b546fea and cc72289: a recovering station's copies occupy a satellite | Confirmed | Promises 2 and 5 need them. The periods are rule B's, are disjoint, and leave out custody. The test has both sides of the receipt's arrival. |
-| Copies occupy a satellite until two cycles after every station has them | **Looser** | With a dead station that is for ever, and it hides [starved intents](dead-station-starves-intents.md). |
+| Copies occupy a satellite until two cycles after every station has them | **Restored** for dead stations | A station that has stopped for good needs none: `replicated_copy_occupies_a_satellite_again_only_while_a_station_recovers_it`. For the others, promise 5 allows those two cycles. The seeds of [starved intents](dead-station-starves-intents.md) still keep promise 4, for a reason that was not traced; the search's own rule reports them. |
 | `ready_s`: incomplete downloads, copies from the first corruption, the connection of the first payload | Confirmed | The first take the space. Nothing records when the second went bad. The checker derives pending items for every working period anyway. |
 | The 20 s count from `ready_s` | Confirmed | A link with nothing to send cannot start. With a backlog, it is the pass's start. |
 | "No copy left" is waived if no news could reach the holder | Confirmed | That holder sees what it would see without the loss, and must be free to evict. Tests have both sides of the 20 s and of the second. |
-| Rule A and recovery are excused under overload | **Looser** | `cairn simulate` has no such excuse, and the scenarios 109483 and 5000369 fail there. An expected failure shows them. |
-| Rule B: a hop must fit in one contact | **Looser** | Nodes send ranges, so they could do more. Only rule A and convergence judge such payloads. |
+| Rule A and recovery are excused under overload | **Tightened**, and otherwise confirmed | Data that every station had long held counted as load: `data_that_every_station_has_long_held_is_no_overload`. The rest is needed, because rule A ignores capacity and the search draws loads that no system could carry. Rule B and convergence still judge those runs, and `cairn simulate` has no such excuse. It cannot tell whether a better order would have met a deadline: an expected failure shows the scenarios 109483 and 5000369. |
+| Rule B: a hop must fit in one contact | **Restored** | A payload that nodes send in ranges continues on the pair's next contacts: `hop_continues_in_whole_chunks_on_the_next_contact_of_its_pair`. The checker still does not split one payload among several relays. |
 | Rule A uses no robot, and starts with the receipts; faults extend deadlines; counting stops near 1,000 | Confirmed | Rule B has robots and starts at the save. A route that a fault cuts is no path. One violation fails a run. |
 | Send order rests on the sender's scores | Confirmed | They define the order. The planted `ReverseSendOrder` is caught. A wrong score shows only in recall. |
 | A station may await dead, unrevoked stations | Confirmed | The guarantee requires it. Its disk must still hold every surviving observation. |
 | 8761c36: 0.97 of the rate, not 0.996 | **Tightened** to 0.985 | At 20% unpublished loss, 0.996 fails at 2 of 10 seeds, and the worst case is 0.987. Rule B counts on 0.85. |
 | 937cd94: `unknown` passes for `down` | **Restored** | The last puts during the fault must be `down`. |
-| f11283c: the first transfer is skipped | **Restored** | It has its own upper bound, for the headers beside it. |
+| f11283c: the first transfer is skipped | **Restored** | It takes 1.301 s, of which 0.026 s are the 3,262 bytes of headers beside it. Without headers, and net of them, it meets the original 1.3 s: `first_transfer_takes_only_its_air_time_and_that_of_the_headers`. |
 | 67c9f86: a cancelled put's space is awaited | Confirmed | The cancellation is asynchronous, and no promise bounds it. A leak still fails. |
 | 216157a: a deletion is judged when issued | Confirmed | A node cannot know of a write that has not returned, and the store refuses the deletion. |
 | 3c999e9: a gap of 0.08; the chooser's 16 satellites and 97% | Confirmed | They bound an analysis and a heuristic, not a promise. Fractional items alone cause a gap of 0.066. |
 | The dashboard's pending hazard has `fill-opacity: 0.2`, not `fill: none` | Confirmed | The old value was the bug. Another test compares pixels. |
 | The store's full-disk test, S3 and multicast do not run by default | Confirmed | `scripts/test` installs MinIO and, as root, runs all three. |
+| The search skipped a query at which a fetch could fail | **Restored** | It is judged, and only what an unreadable payload displaces may be missing. |
+| The search skipped the best observation under a wrong clock | **Restored** | Only captures that the robot's clock puts in the future are left out, because they rank lower on purpose. |
+| The arithmetic of `run/loads.rs` | **Tightened** | In five traced runs, the loads towards stations equal the trace's new bytes, and no load exceeds them or is negative. One satellite's loads exceeded its capacity for 56 minutes: see [the bug](loads-count-deleted-copy.md). A store that turns over within an interval still counts both its old and its new contents. |
+| The audit's `two_cycles` and `first_payload` | Confirmed | Clients see neither routes nor the send order, and the checker judges both on clusters. In seed 34 without terrestrial links, on real processes, they judge 3,079 and 84 cases, and find 165 and 76 planted defects. |
+| The audit's `watches` and `budget_limit` | Confirmed | An entry that comes and goes between two requests has no defined state, and clients cannot see wire bytes. In that run they judge 1,441 and 1,377 cases, and find 717 and 1,114 planted defects. |
+| The audit surveys one area of a satellite | Confirmed | Pins last three real seconds, which are 45 of its scenario's. At real speed they cannot cost the 20 s. |
+| The half-duplex share is read from the controller | Confirmed | The old test also read the pacer's rate, in a model and within 0.7%. The new one is exact, and the same rate drives the model of `link/rate/tests.rs`. |
+| No test that a link closes at the limit of unread messages | Confirmed by reading, and still **untested** | The limit is asserted. Its error goes straight to `remove_link`, in `Driver::perform_action`. |
+| CI does not run the fuzzers | Confirmed | They are not repeatable, and need a nightly compiler. `scripts/lint` compiles them. Four minutes of each, 658,042 inputs of `formats` and 59,988 of `messages`, found nothing. |
 
-**Not reached.** The audit's `two_cycles`, `first_payload`, `watches`, `budget_limit` and its survey of one area of a satellite; the search's skipped queries after a failed fetch or under a wrong clock;
-the half-duplex share that is read from the controller; a test that a link closes at the limit of unread messages; the fuzzers, which CI does not run; and the arithmetic of `run/loads.rs`.
+With these changes the search reports no violation of the tightened rules in 2,800 seeds. Each named test that tightens the checker fails on the one before it.

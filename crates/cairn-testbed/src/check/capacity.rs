@@ -1,8 +1,8 @@
-//! Where a scenario lacks the capacity for a time limit. Only its captures, quotas, contacts and faults decide.
+//! Where a scenario lacks the capacity for a time limit.
 
 use std::ops::Range;
 
-use cairn_model::fleet::NodeId;
+use cairn_model::fleet::{NodeId, Role};
 use cairn_model::plan::Contact;
 use cairn_model::storage::{get_allocated_bytes, get_capacity_bytes};
 
@@ -36,7 +36,8 @@ pub(super) fn can_carry_handshake(input: &Input<'_>, contact: &ContactRow, ready
     compute_volume_bytes(input, contact, ready_s..ready_s + FIRST_PAYLOAD_LIMIT_S) >= HANDSHAKE_BYTES
 }
 
-/// The data that may compete with one observation: all that was captured before its deadline.
+/// The data that may compete with one observation: all that was captured before its deadline, less what every station
+/// held from two cycles before the time limit began until that deadline.
 pub(super) struct Load<'a> {
     input: &'a Input<'a>,
     from_s: f64,
@@ -46,10 +47,22 @@ pub(super) struct Load<'a> {
 impl<'a> Load<'a> {
     pub fn new(input: &'a Input<'a>, from: Time, deadline: Time) -> Self {
         let captures = input.scenario.observations.iter().take_while(|capture| capture.time_s <= deadline.to_seconds());
+        let settled =
+            Time::from_seconds((from.to_seconds() - input.scenario.settings.get_replication_limit_s()).max(0.0));
+        let station_count = input.scenario.iter_role(Role::Station).count();
+        let is_settled = |index: u32| {
+            // A run lists no copy of an observation that was neither late nor lost anywhere.
+            let copies = input.find_copies(index);
+            let held = copies.iter().filter(|copy| copy.stored < settled && deadline < copy.removed);
+            let held_count = held.filter(|copy| input.scenario.get_role(copy.node) == Role::Station).count();
+            input.run.outcomes[index as usize].replicated < settled
+                && (copies.is_empty() || held_count == station_count)
+        };
+        let competing = (0..).zip(captures).filter(|(index, _)| !is_settled(*index));
         Self {
             input,
             from_s: from.to_seconds(),
-            total_bytes: captures.map(|capture| get_allocated_bytes(capture.size_bytes)).sum(),
+            total_bytes: competing.map(|(_, capture)| get_allocated_bytes(capture.size_bytes)).sum(),
         }
     }
 

@@ -161,8 +161,9 @@ fn check_recovery(input: &Input<'_>, verdict: &mut Verdict) {
         let copies = input.find_copies(copy.observation);
         // `check_final_losses` judges an observation without copies: a cache may have evicted it before any news arrived.
         copies.iter().find(|copy| copy.removed == Time::NEVER)?;
+        let latest_start = latest_starts[copy.node.index()].min(find_detection_end(input, copy));
         input.excuse_overload(&input.deadlines, *from, |deadlines| {
-            deadlines.find_missed_deadline(copies, copy.node, *from, latest_starts[copy.node.index()])
+            deadlines.find_missed_deadline(copies, copy.node, *from, latest_start)
         })?;
         Some(input.describe_copy(copy))
     });
@@ -178,15 +179,23 @@ fn check_recovery(input: &Input<'_>, verdict: &mut Verdict) {
     }
 }
 
+/// Returns when the reads of the station of `copy` fail for good, if `copy` may be corrupt without its knowledge, and
+/// otherwise [`Time::NEVER`]. The station knows of every other loss without a read.
+fn find_detection_end(input: &Input<'_>, copy: &StoredCopy) -> Time {
+    let causes = || input.iter_loss_causes(copy);
+    // A loss that the station has not reported is dated at the start of the last fault that can account for it.
+    let is_undetected = causes().any(|fault| matches!(fault.kind, FaultKind::Corrupt { .. }))
+        && causes().any(|fault| Time::from_seconds(fault.start_s).max(copy.stored) == copy.removed)
+        && !causes().any(Fault::erases_writes);
+    let faults = input.availability.get_faults(copy.node).iter();
+    let read_errors =
+        faults.filter(|fault| is_undetected && fault.kind == FaultKind::ReadError && fault.end_s.is_none());
+    read_errors.map(|fault| Time::from_seconds(fault.start_s)).min().unwrap_or(Time::NEVER)
+}
+
 /// Returns the latest time from which the working contacts of `station` can still bring it `volume_bytes`.
 fn find_latest_recovery_start(input: &Input<'_>, station: NodeId, volume_bytes: f64) -> Time {
     let end = Time::from_seconds(input.scenario.settings.duration_s);
-    // A station that can never read again cannot detect corruption. It knows of other losses without a read.
-    let faults = input.availability.get_faults(station);
-    let has_corruption = faults.iter().any(|fault| matches!(fault.kind, FaultKind::Corrupt { .. }));
-    let is_unreadable = |fault: &&Fault| fault.kind == FaultKind::ReadError && fault.end_s.is_none();
-    let read_error = faults.iter().copied().find(is_unreadable).filter(|_| has_corruption);
-    let end = read_error.map_or(end, |fault| Time::from_seconds(fault.start_s));
     if volume_bytes == 0.0 {
         return end;
     }

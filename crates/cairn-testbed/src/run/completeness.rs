@@ -1,5 +1,7 @@
 //! Verifies `complete_since` and `complete_through` in each answer against what the named station really held.
 
+use std::ops::Range;
+
 use cairn_model::fleet::{NodeId, Role};
 
 use super::facts::Facts;
@@ -62,22 +64,31 @@ fn compute_undetectable_skew_s(facts: Facts<'_>, station: NodeId, robot: NodeId,
     let compute_unnoticed_s = |node: NodeId| {
         let faults = facts.availability.get_faults(node).iter();
         let outages = faults.filter(|fault| fault.stops_node() || matches!(fault.kind, FaultKind::DiskFull { .. }));
-        let outages = outages.map(|fault| fault.get_period());
-        let outage_s: f64 = outages.clone().map(|outage| outage.end - outage.start).sum();
+        let outages = merge_periods(outages.map(|fault| fault.get_period()).collect());
         let leads_s = iter_leads(node).map(|(period, lead_s)| {
-            if node == robot && period.contains(&time_s) {
-                lead_s
-            } else if outages.clone().any(|outage| outage.start <= period.end && period.start <= outage.end) {
-                lead_s.min(outage_s + MAX_UNNOTICED_STEP_AFTER_OUTAGE_S)
-            } else {
-                lead_s.min(MAX_UNNOTICED_STEP_S)
-            }
+            let hides_correction = |outage: &Range<f64>| {
+                (outage.start..=outage.end.min(time_s)).contains(&period.end)
+                    && lead_s <= outage.end.min(time_s) - outage.start + MAX_UNNOTICED_STEP_AFTER_OUTAGE_S
+            };
+            let is_unnoticed = (node == robot && period.contains(&time_s)) || outages.iter().any(hides_correction);
+            if is_unnoticed { lead_s } else { lead_s.min(MAX_UNNOTICED_STEP_S) }
         });
         leads_s.sum::<f64>()
     };
     let others = facts.scenario.iter_nodes().filter(|node| facts.scenario.get_role(*node) != Role::Station);
     let station_lead_s: f64 = iter_leads(station).map(|(_, lead_s)| lead_s).sum();
     station_lead_s.min(others.map(compute_unnoticed_s).fold(0.0, f64::max))
+}
+
+/// Returns the union of `periods` as disjoint periods, in order.
+fn merge_periods(mut periods: Vec<Range<f64>>) -> Vec<Range<f64>> {
+    periods.sort_by(|left, right| left.start.total_cmp(&right.start));
+    periods.dedup_by(|next, merged| {
+        let is_adjacent = next.start <= merged.end;
+        merged.end = if is_adjacent { merged.end.max(next.end) } else { merged.end };
+        is_adjacent
+    });
+    periods
 }
 
 /// Returns whether the node of `recorder` had the header or the payload of `observation` at `time_s`.

@@ -14,6 +14,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::facts::Facts;
+use super::gauge::subtract_periods;
 use super::history::NodeRecorder;
 use super::packed_log::{PackedLog, SpillFile};
 use super::receipt_routes::ReceiptRoutes;
@@ -246,7 +247,9 @@ impl<'a> ObservationHistory<'a> {
                 if untraced_bytes > hop.logged.size_bytes {
                     relays.insert(hop.receiver, (untraced_bytes - hop.logged.size_bytes, forwarded));
                 } else {
-                    paths.push(PathStay { node: hop.receiver, period: end..forwarded });
+                    let gaps = self.list_gaps(hop.receiver, hops);
+                    let periods = subtract_periods(end..forwarded, gaps.iter());
+                    paths.extend(periods.into_iter().map(|period| PathStay { node: hop.receiver, period }));
                 }
             }
             if is_on_path && !self.is_station(hop.sender) {
@@ -267,6 +270,15 @@ impl<'a> ObservationHistory<'a> {
         let origin = scenario.observations[self.observation as usize].robot;
         paths.extend(relays.get(&origin).map(|(_, sent)| PathStay { node: origin, period: self.captured..*sent }));
         paths
+    }
+
+    /// Returns the periods, in order, from the removal of each copy at `node` until the next of `hops` arrives there.
+    fn list_gaps(&self, node: NodeId, hops: &[Hop]) -> Vec<Range<Time>> {
+        let find_gap = |copy: &StoredCopy| {
+            let next = hops.iter().find(|hop| hop.receiver == node && hop.logged.end > copy.removed)?;
+            Some(copy.removed..next.logged.end)
+        };
+        self.find_copies(node).iter().filter_map(find_gap).collect()
     }
 
     /// Returns from when the `size_bytes` of `hop` take all that the contact offers, so that the intervals lose exactly

@@ -147,9 +147,20 @@ impl<'a> ReadyTimes<'a> {
 fn compute_loading_occupancy(facts: Facts<'_>, station_routes: &[ReceiptRoutes], satellite: NodeId) -> Gauge {
     let Facts { scenario, settings, timelines, outcomes, .. } = facts;
     let timeline = &timelines[satellite.index()];
+    // A station that has stopped for good needs no copy.
+    let find_stop_s = |station: NodeId| {
+        let faults = facts.availability.get_faults(station).iter();
+        let stops = faults.filter(|fault| fault.end_s.is_none() && fault.stops_node());
+        stops.map(|fault| fault.start_s).fold(f64::INFINITY, f64::min)
+    };
+    let stations = Vec::from_iter(scenario.iter_role(Role::Station).map(|station| (station, find_stop_s(station))));
     let copies = timeline.copies.iter().map(|copy| (copy.observation, copy.stored..copy.removed));
     let relayed = copies.chain(timeline.partial_periods.iter().cloned()).flat_map(|(observation, period)| {
-        let replicated_s = outcomes[observation as usize].replicated.to_seconds();
+        let find_need_end_s = |(station, stopped_s): &(NodeId, f64)| {
+            timelines[station.index()].find_first_stored(observation).to_seconds().min(*stopped_s)
+        };
+        let saved_s = outcomes[observation as usize].saved.to_seconds();
+        let replicated_s = stations.iter().map(find_need_end_s).fold(saved_s, f64::max);
         let until = period.end.min(Time::from_seconds(replicated_s + scenario.settings.get_replication_limit_s()));
         let size_bytes = settings.scale_size(scenario.observations[observation as usize].size_bytes);
         let custody = find_rows(&timeline.custody_periods, observation, |(observation, _)| *observation);

@@ -27,10 +27,10 @@ const STARVATION_CYCLES: f64 = 4.0;
 
 pub fn list_wrong_answers(scenario: &Scenario, simulation: &Simulation) -> Vec<Finding> {
     let mut findings = Vec::new();
-    for (visit_index, intact) in simulation.nodes.iter().flat_map(|summary| &summary.intact_at_entries) {
+    for (visit_index, intact, unreadable) in simulation.nodes.iter().flat_map(|summary| &summary.intact_at_entries) {
         let visit = &scenario.visits[*visit_index as usize];
         let Some(answer) = simulation.run.find_answer(*visit_index as usize) else { continue };
-        let entry = Entry { scenario, visit, answer, time_s: visit.entry_s.unwrap_or_default() };
+        let entry = Entry { scenario, visit, answer, unreadable, time_s: visit.entry_s.unwrap_or_default() };
         if entry.has_fault(visit.robot, entry.time_s, |kind| kind == FaultKind::OldManifest) {
             continue;
         }
@@ -42,9 +42,11 @@ pub fn list_wrong_answers(scenario: &Scenario, simulation: &Simulation) -> Vec<F
         add_finding("answer lists what is not on the disk", entry.iter_listed().find(|index| !intact.contains(*index)));
         let is_retracted = |index: &u32| entry.is_retracted(*index);
         add_finding("answer lists a retracted observation", entry.iter_listed().find(is_retracted));
-        if !entry.has_wrong_clock(visit.robot, entry.time_s) {
-            add_finding("answer omits a better observation on the disk", entry.find_better(intact, MIN_LISTED_SHARE));
-        }
+        // A capture that the robot's clock puts in the future ranks lower on purpose.
+        let clock_s = entry.compute_earliest_clock_s();
+        let is_past = |index: &u32| scenario.observations[*index as usize].time_s <= clock_s;
+        let better = entry.find_better(&intact.iter().filter(is_past).collect(), MIN_LISTED_SHARE);
+        add_finding("answer omits a better observation on the disk", better);
         add_finding("intent starved while the archive could serve it", entry.find_starved(simulation));
     }
     findings
@@ -54,6 +56,8 @@ struct Entry<'a> {
     scenario: &'a Scenario,
     visit: &'a Visit,
     answer: &'a Answer,
+    /// A client whose fetch fails asks again, and only that answer has what these payloads have displaced.
+    unreadable: &'a RoaringBitmap,
     time_s: f64,
 }
 
@@ -71,8 +75,15 @@ impl Entry<'_> {
             .any(|fault| fault.node == node && is_selected(fault.kind) && fault.overlaps_period(&period_s))
     }
 
-    fn has_wrong_clock(&self, node: NodeId, time_s: f64) -> bool {
-        self.has_fault(node, time_s, |kind| matches!(kind, FaultKind::ClockSkew { .. }))
+    /// Returns what the robot's clock read at the query, without the faults that put it ahead.
+    fn compute_earliest_clock_s(&self) -> f64 {
+        let is_active =
+            |fault: &&Fault| fault.node == self.visit.robot && fault.overlaps_period(&(self.time_s..self.time_s));
+        let offsets_s = self.scenario.faults.iter().filter(is_active).map(|fault| match fault.kind {
+            FaultKind::ClockSkew { offset_s } => offset_s.min(0.0),
+            _ => 0.0,
+        });
+        self.time_s + offsets_s.sum::<f64>()
     }
 
     fn is_retracted(&self, index: u32) -> bool {
@@ -98,7 +109,7 @@ impl Entry<'_> {
     /// Returns one of `candidates` that covers a cell in which the answer has less than `min_share` of its value.
     fn find_better(&self, candidates: &RoaringBitmap, min_share: f64) -> Option<u32> {
         let mut best_shares = BTreeMap::new();
-        for index in self.iter_listed() {
+        for index in self.iter_listed().chain(self.unreadable) {
             for slot in self.list_slots(index) {
                 let best_share = best_shares.entry(slot).or_insert(0.0);
                 *best_share = self.compute_value_share(index).max(*best_share);

@@ -4,54 +4,69 @@ use cairn_model::fleet::{NodeId, Role};
 use roaring::{MultiOps, RoaringBitmap};
 
 use super::Finding;
-use super::permanent::is_disabled;
-use crate::scenario::{Fault, FaultKind, Scenario};
+use super::permanent::{is_unreachable, is_unreadable, is_unwritable};
+use crate::scenario::{FaultKind, Scenario};
 use crate::simulator::{NodeSummary, Simulation};
 
-/// Returns a finding for each node that has not converged. Nodes that a permanent fault disables are left out.
+/// Returns a finding for each node that has not converged. A node that cannot write for good is judged only as a sender
+/// and by its status, and one that cannot read only as a receiver and by its status.
 pub fn list_divergences(scenario: &Scenario, simulation: &Simulation) -> Vec<Finding> {
-    let is_running = |node: NodeId| simulation.nodes[node.index()].status.is_some() && !is_disabled(scenario, node);
+    let is_running = |node: NodeId| simulation.nodes[node.index()].status.is_some() && !is_unreachable(scenario, node);
+    let can_send = |node: NodeId| is_running(node) && !is_unreadable(scenario, node);
+    let is_saved = |index: u32| simulation.run.outcomes[index as usize].saved.to_finite_seconds().is_some();
     let running: Vec<_> = scenario.iter_nodes().zip(&simulation.nodes).filter(|(node, _)| is_running(*node)).collect();
-    let surviving = running.iter().map(|&(node, summary)| {
+    let surviving = running.iter().filter(|(node, _)| can_send(*node)).map(|&(node, summary)| {
         // A robot's cached copy of another's observation is responsible for it only once it has been saved.
         let is_responsible = |index: &u32| {
             scenario.get_role(node) != Role::Robot
                 || scenario.observations[*index as usize].robot == node
-                || simulation.run.outcomes[*index as usize].saved.to_finite_seconds().is_some()
+                || is_saved(*index)
         };
         summary.intact.iter().filter(is_responsible).collect::<RoaringBitmap>()
     });
     let (surviving, mut divergences) = (surviving.union(), Vec::new());
     for (node, summary) in running {
         let name = scenario.get_name(node);
-        let (rule, observations) = match scenario.get_role(node) {
-            Role::Station => ("not at every station", &surviving - &summary.intact),
-            _ => ("custody never released", summary.custody.clone()),
+        let mut add_finding = |rule, observations: &RoaringBitmap| {
+            let describe = |first| format!("{name}: observation {first}, of {} in all", observations.len());
+            divergences.extend(observations.min().map(|first| Finding { rule, example: describe(first) }));
         };
-        if let Some(first) = observations.min() {
-            let example = format!("{name}: observation {first}, of {} in all", observations.len());
-            divergences.push(Finding { rule, example });
-        }
         let Some(status) = summary.status.as_ref().filter(|_| scenario.get_role(node) == Role::Station) else {
+            if can_send(node) {
+                add_finding("custody never released", &summary.custody);
+            }
             continue;
         };
+        // Without reads, a station takes its corrupt payloads for intact.
+        let corruptions = scenario.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::Corrupt { .. }));
+        let hidden = corruptions.filter(|fault| fault.node == node && !can_send(node));
+        let max_hidden_count: u64 = hidden.map(|fault| u64::from(fault.get_damaged_count())).sum();
+        let hidden_count =
+            status.item_count.checked_sub(summary.intact.len()).filter(|count| *count <= max_hidden_count);
+        let (mut missing, is_full) = (&surviving - &summary.intact, is_unwritable(scenario, node));
+        if missing.len() <= hidden_count.unwrap_or(0) {
+            missing.clear();
+        }
+        if !is_full {
+            add_finding("not at every station", &missing);
+        } else if !status.is_catching_up {
+            add_finding("full station is not catching up", &missing.iter().filter(|index| is_saved(*index)).collect());
+        }
         // A station that is dead for good, and not revoked, may be the only holder of what a wiped one has lost.
         let is_revoked =
             |node| scenario.faults.iter().any(|fault| (fault.node, fault.kind) == (node, FaultKind::Revoke));
-        let is_dead = |station: &NodeId| !is_running(*station) && !is_revoked(*station);
+        let is_dead = |station: &NodeId| !can_send(*station) && !is_revoked(*station);
         // The status does not name a linked station, although that may be unable to read the only copy.
         let has_only_copy = |station: NodeId| {
             let NodeSummary { status, intact, .. } = &simulation.nodes[station.index()];
-            let is_unreadable =
-                |fault: &Fault| (fault.node, fault.kind, fault.end_s) == (station, FaultKind::ReadError, None);
-            status.is_some() && scenario.faults.iter().any(is_unreadable) && !intact.is_subset(&surviving)
+            status.is_some() && is_unreadable(scenario, station) && !intact.is_subset(&surviving)
         };
         let is_waiting = !status.awaited_stations.is_empty() || scenario.iter_role(Role::Station).any(has_only_copy);
         let awaits_only_dead = is_waiting && status.awaited_stations.iter().all(is_dead);
-        if status.is_catching_up && !awaits_only_dead {
+        if status.is_catching_up && !awaits_only_dead && !is_full {
             divergences.push(Finding { rule: "still catching up", example: name.to_owned() });
         }
-        if status.item_count != summary.intact.len() {
+        if hidden_count.is_none() {
             let example = format!("{name}: item_count {}, intact {}", status.item_count, summary.intact.len());
             divergences.push(Finding { rule: "status disagrees with the disk", example });
         }

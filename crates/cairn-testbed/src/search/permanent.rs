@@ -31,15 +31,31 @@ fn list_downlink_peers(scenario: &Scenario, satellite: NodeId) -> impl Iterator<
     })
 }
 
-/// Returns whether `node` ends the run stopped, unable to write or read, or as a satellite that meets only robots.
-pub fn is_disabled(scenario: &Scenario, node: NodeId) -> bool {
-    let iter_faults = || scenario.faults.iter().filter(|fault| fault.node == node && fault.end_s.is_none());
-    let is_cut = |peer| iter_faults().any(|fault| fault.kind == FaultKind::LinkDown { peer: Some(peer) });
-    iter_faults()
-        .any(|fault| fault.stops_node() || matches!(fault.kind, FaultKind::DiskFull { .. } | FaultKind::ReadError))
+fn has_permanent_fault(scenario: &Scenario, node: NodeId, is_selected: impl Fn(&Fault) -> bool) -> bool {
+    scenario.faults.iter().any(|fault| fault.node == node && fault.end_s.is_none() && is_selected(fault))
+}
+
+/// Returns whether `node` ends the run stopped, or as a satellite that meets only robots.
+pub fn is_unreachable(scenario: &Scenario, node: NodeId) -> bool {
+    let is_cut =
+        |peer| has_permanent_fault(scenario, node, |fault| fault.kind == FaultKind::LinkDown { peer: Some(peer) });
+    has_permanent_fault(scenario, node, Fault::stops_node)
         || (scenario.get_role(node) == Role::Satellite
-            && iter_faults().next().is_some()
+            && has_permanent_fault(scenario, node, |_| true)
             && list_downlink_peers(scenario, node).all(is_cut))
+}
+
+pub fn is_unwritable(scenario: &Scenario, node: NodeId) -> bool {
+    has_permanent_fault(scenario, node, |fault| matches!(fault.kind, FaultKind::DiskFull { .. }))
+}
+
+pub fn is_unreadable(scenario: &Scenario, node: NodeId) -> bool {
+    has_permanent_fault(scenario, node, |fault| fault.kind == FaultKind::ReadError)
+}
+
+/// Returns whether `node` ends the run unreachable, or unable to write or read.
+pub fn is_disabled(scenario: &Scenario, node: NodeId) -> bool {
+    is_unreachable(scenario, node) || is_unwritable(scenario, node) || is_unreadable(scenario, node)
 }
 
 /// Returns whether two stations remain without `removed` and the disabled nodes, and every other node still

@@ -41,8 +41,9 @@ pub struct NodeSummary {
     pub intact: RoaringBitmap,
     /// The observations, whole or partial, that are in the custody class on its disk at the end.
     pub custody: RoaringBitmap,
-    /// In a traced run: the visit of each query whose reads cannot fail, and what was whole and intact on the disk then.
-    pub intact_at_entries: Vec<(u32, RoaringBitmap)>,
+    /// In a traced run: the visit of each query, what was whole and intact on the disk then, and the payloads of the
+    /// area that could not be read.
+    pub intact_at_entries: Vec<(u32, RoaringBitmap, RoaringBitmap)>,
     /// Empty without [`SimulationOptions::waits_at_entries`].
     pub waits: Vec<Wait>,
 }

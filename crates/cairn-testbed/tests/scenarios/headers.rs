@@ -71,11 +71,27 @@ fn shared_clock_lead_excuses_complete_through_only_until_a_node_could_notice_its
         ("0,800,clock_skew,rover,,100", false),
         ("0,800,clock_skew,rover,,100\n750,850,kill,rover,,", true),
         ("0,800,clock_skew,rover,,100\n850,950,kill,rover,,", false),
+        ("0,800,clock_skew,rover,,100\n650,750,kill,rover,,", false),
         ("1500,2000,clock_skew,rover,,100", false),
         ("0,2000,clock_skew,relay,,100", false),
         ("0,500,clock_skew,relay,,100\n450,550,pause,relay,,", true),
     ] {
         let faults = format!("0,1000,clock_skew,north,,100\n{faults}");
+        let expected_rules: &[_] = if is_excused { &[] } else { &[FALSE_COMPLETENESS] };
+        assert_violations(&finish_history(create_history(&[add_fault(&faults)]), &[], -1.0..390.0), expected_rules);
+    }
+}
+
+#[test]
+fn only_the_outage_at_a_correction_can_hide_a_shared_clock_lead() {
+    for (outages, is_excused) in [
+        ("710,900,kill,rover,,", true),
+        ("710,810,kill,rover,,\n810,900,disk_full,rover,,0", true),
+        ("790,810,kill,rover,,", false),
+        ("790,810,kill,rover,,\n100,500,kill,rover,,", false),
+        ("790,810,kill,rover,,\n2000,3000,kill,rover,,", false),
+    ] {
+        let faults = format!("0,1000,clock_skew,north,,300\n0,800,clock_skew,rover,,300\n{outages}");
         let expected_rules: &[_] = if is_excused { &[] } else { &[FALSE_COMPLETENESS] };
         assert_violations(&finish_history(create_history(&[add_fault(&faults)]), &[], -1.0..390.0), expected_rules);
     }

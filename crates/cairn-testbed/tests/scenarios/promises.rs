@@ -89,10 +89,37 @@ fn recovery_after_a_wipe_keeps_the_promise() {
 }
 
 #[test]
+fn data_that_every_station_has_long_held_is_no_overload() {
+    // With observation 1, the load exceeds what `relay` can store, and no other contact is left for `island`.
+    for (replicated_s, is_violation) in [(950.0, true), (1500.0, false)] {
+        let passes = "2100,2200,relay,north,8000000,4000000,full,5,0\n2300,2400,relay,island,8000000,8000000,full,5,0";
+        let mut builder = HistoryBuilder::with_replicated_observation(&[
+            ("nodes.csv", "70000000", "450000"),
+            ("contacts.csv", "1500,5000,south,island,7000000,7000000,full,20,0", passes),
+            ("contacts.csv", "", "4500,4600,relay,island,8000000,8000000,full,5,0"),
+            add_fault("2000,,corrupt,island,,1"),
+        ]);
+        builder.contents[ISLAND.index()].clear();
+        [NORTH, SOUTH, ISLAND].into_iter().for_each(|station| builder.store_observation(replicated_s, station, 1));
+        let (scenario, run) = builder.finish_with_answer(&[]);
+        let verdicts = check_run_within_capacity(&scenario, &run);
+        assert_eq!(verdicts.count_violations().contains_key(NOT_RECOVERED), is_violation, "{verdicts}");
+    }
+}
+
+#[test]
 fn station_that_cannot_read_need_not_repair_corruption_but_must_recover_from_a_wipe() {
-    for (loss, is_violation) in [("2000,2010,wipe,south,,", true), ("2000,,corrupt,south,,1", false)] {
+    for (loss, detected_s, is_violation) in [
+        ("2000,2010,wipe,south,,", None, true),
+        ("2000,,corrupt,south,,1", None, false),
+        ("1800,,corrupt,south,,1", None, false),
+        ("1800,,corrupt,south,,1", Some(1850.0), true),
+        ("1800,,corrupt,south,,1\n2000,2010,wipe,south,,", None, true),
+        ("2000,2010,wipe,south,,\n3000,,corrupt,south,,1", None, true),
+    ] {
         let edits = [add_fault("1900,,read_error,south,,"), add_fault(loss)];
         let mut builder = HistoryBuilder::with_replicated_observation(&edits);
+        detected_s.into_iter().for_each(|time_s| builder.get_recorder(SOUTH).record_lost(time_s, 0));
         builder.contents[SOUTH.index()].clear();
         let (scenario, run) = builder.finish_with_answer(&[]);
         assert_eq!(check_run(&scenario, &run).promises[&Promise::NeverLost].is_kept(), !is_violation, "{loss}");

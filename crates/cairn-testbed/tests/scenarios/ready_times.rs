@@ -171,6 +171,10 @@ fn replicated_copy_occupies_a_satellite_again_only_while_a_station_recovers_it()
         ("200,210,wipe,island,,", Some(1670.0), Some(1800.0)),
         ("200,210,wipe,island,,", Some(1685.0), None),
         ("1400,1410,wipe,island,,", None, None),
+        // With these faults, `island` never has the copy.
+        ("0,,kill,island,,", None, Some(1800.0)),
+        ("0,4000,kill,island,,", None, None),
+        ("900,,kill,island,,", None, None),
     ] {
         let mut builder = HistoryBuilder::new(&[
             ("nodes.csv", "70000000", "550000"),
@@ -180,7 +184,9 @@ fn replicated_copy_occupies_a_satellite_again_only_while_a_station_recovers_it()
             add_fault(fault),
         ]);
         builder.store_observation(95.0, NORTH, 0);
-        [NORTH, SOUTH, ISLAND].into_iter().for_each(|station| builder.store_observation(95.0, station, 1));
+        let holders =
+            [NORTH, SOUTH, ISLAND].into_iter().filter(|station| *station != ISLAND || !fault.contains("kill"));
+        holders.for_each(|station| builder.store_observation(95.0, station, 1));
         builder.get_recorder(RELAY).record_stored(103.0, 1, true, StorageClass::Cache);
         builder.contents[RELAY.index()].push(1);
         builder.contents[ISLAND.index()].retain(|_| fault.is_empty());

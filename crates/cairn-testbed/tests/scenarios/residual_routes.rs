@@ -91,6 +91,21 @@ fn contact_offers_85_percent_net_of_headers_and_loss() {
 }
 
 #[test]
+fn hop_continues_in_whole_chunks_on_the_next_contact_of_its_pair() {
+    // The first pass offers 2.3 chunks of the 200,300 bytes, so the second must offer the other 69,228.
+    for (second_pass, expected_count) in [
+        ("750,850,relay,rover,8600,1", 1),
+        ("750,850,relay,rover,8400,1", 0),
+        ("750,850,relay,rover,1,8600", 0),
+        ("750,850,scout,rover,8600,1", 0),
+    ] {
+        let rows = format!("relay,rover,18500,1,full,5,0\n{second_pass},full,5,0");
+        let edit = ("contacts.csv", "relay,rover,1000000,1000000,full,5,0", rows.as_str());
+        assert_eq!(count_late(build_history(&[edit]), 2400.0), [0, expected_count], "{second_pass}");
+    }
+}
+
+#[test]
 fn faults_take_capacity_and_extend_the_deadline() {
     let cases = [
         ("590,710,link_down,rover,,", 2400.0, 0),
@@ -227,6 +242,24 @@ fn capacity_that_shows_one_violation_does_not_show_another() {
         save_observation(&mut builder, 1);
         builder.send_observation(2400.0, SOUTH_ISLAND, SOUTH, 1);
         assert_eq!(count_late(builder, 2400.0), [0, expected_count]);
+    }
+}
+
+#[test]
+fn deleted_copy_takes_no_space_although_a_later_range_passes_through_its_node() {
+    let early_pass = ("contacts.csv", "600,700,", "400,520,relay,rover,1000000,1,full,5,0\n600,700,");
+    let rows = "1250,1350,relay,rover,100000,1,full,5,0\n1400,1480,rover,island,100000,1,full,5,0\n1500,5000,";
+    for (is_deleted, expected_count) in [(true, 1), (false, 0)] {
+        let mut builder = build_history(&[LARGE_SECOND, SMALL_ROVER, early_pass, ("contacts.csv", "1500,5000,", rows)]);
+        save_observation(&mut builder, 1);
+        send_second(&mut builder, 500.0, RELAY_ROVER, RELAY, 0);
+        if is_deleted {
+            builder.delete_observation(510.0, ROVER, 1);
+        }
+        builder.get_recorder(ROVER).record_arrival(create_arrival(1300.0, SOUTH_ISLAND + 1, RELAY, 1, 0..65_536));
+        builder.get_recorder(ISLAND).record_arrival(create_arrival(1450.0, SOUTH_ISLAND + 2, ROVER, 1, 0..65_536));
+        builder.store_observation(1510.0, ISLAND, 1);
+        assert_eq!(count_late(builder, 2400.0), [0, expected_count], "is_deleted {is_deleted}");
     }
 }
 

@@ -33,16 +33,24 @@ fn forty_seeds_with_stressors_have_no_violation() {
     assert_eq!(search_seeds(0..40, &Vec::from_iter(stressors)), []);
 }
 
-/// `open_failures.rs` has the test of starved intents, which seed 19 shows.
+/// `open_failures.rs` has the test of starved intents, which seeds 19 and 20 show.
 #[test]
 fn forty_seeds_with_endless_faults_have_no_violation_but_starved_intents() {
     let mut violations = search_seeds(0..40, &ENDLESS_STRESSORS);
-    let has_disabled_station = |seed| {
+    let has_dead_station_and_small_satellite = |seed| {
         let scenario = generate_trial(seed, &ENDLESS_STRESSORS).scenario;
-        scenario.faults.iter().any(|fault| fault.end_s.is_none() && scenario.get_role(fault.node) == Role::Station)
+        let has_permanent_fault = |station, kind| {
+            scenario.faults.iter().any(|fault| (fault.node, fault.kind, fault.end_s) == (station, kind, None))
+        };
+        let captured_bytes: u64 = scenario.observations.iter().map(|capture| u64::from(capture.size_bytes)).sum();
+        scenario.iter_role(Role::Station).any(|station| has_permanent_fault(station, FaultKind::Kill))
+            && scenario
+                .iter_role(Role::Satellite)
+                .any(|node| scenario.nodes[node.index()].storage_bytes < captured_bytes)
     };
-    violations
-        .retain(|violation| !(violation.rule.starts_with("intent starved") && has_disabled_station(violation.seed)));
+    violations.retain(|violation| {
+        !(violation.rule.starts_with("intent starved") && has_dead_station_and_small_satellite(violation.seed))
+    });
     assert_eq!(violations, []);
 }
 
@@ -136,6 +144,23 @@ fn fleet_that_cannot_converge_is_reported() {
     let violations = Trial { seed: 0, scenario }.find_violations(None);
     let rules: HashSet<_> = violations.iter().map(|violation| violation.rule).collect();
     assert_eq!(rules, ["custody never released", "not at every station", "still catching up"].into());
+}
+
+#[test]
+fn node_that_cannot_write_must_send_and_one_that_cannot_read_must_receive() {
+    let (forever, cut) = (0.0..f64::INFINITY, FaultKind::LinkDown { peer: None });
+    let list_rules = |scenario| -> HashSet<_> {
+        Trial { seed: 0, scenario }.find_violations(None).iter().map(|violation| violation.rule).collect()
+    };
+    let unreadable = add_fault(build_scenario(5, 100_000), SOUTH, forever.clone(), FaultKind::ReadError);
+    assert!(list_rules(add_fault(unreadable, SOUTH, forever.clone(), cut)).contains("not at every station"));
+    // `north` has the only copies from 500 s.
+    let mut full =
+        add_fault(build_scenario(5, 100_000), NORTH, 500.0..f64::INFINITY, FaultKind::DiskFull { free_bytes: 0 });
+    for node in [SCOUT, SATELLITE, ROVER] {
+        full = add_fault(full, node, 500.0..f64::INFINITY, FaultKind::Kill);
+    }
+    assert!(list_rules(add_fault(full, SOUTH, forever, cut)).contains("not at every station"));
 }
 
 #[test]

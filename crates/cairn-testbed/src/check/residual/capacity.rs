@@ -6,12 +6,16 @@
 use std::ops::Range;
 
 use cairn_model::fleet::NodeId;
+use cairn_model::item::CHUNK_BYTES;
 use cairn_model::storage::get_capacity_bytes;
 
 use crate::check::FIRST_PAYLOAD_LIMIT_S;
 use crate::check::deadline::Schedule;
 use crate::run::{Load, OFFERED_SHARE, PAYLOAD_SHARE, Time, get_load_interval_ms};
 use crate::scenario::{Availability, ContactRow, Scenario};
+
+/// Nodes send a payload in ranges if it exceeds this share of a contact's volume.
+const MIN_RANGED_SHARE: f64 = 1.0 / 8.0;
 
 /// A part of a contact with one rate, within one interval.
 struct Piece {
@@ -66,6 +70,8 @@ pub struct Link {
     bytes_per_ms: f64,
     /// By `Schedule as usize`.
     offers: [Offer; 2],
+    /// The index of the first link in the same direction between the same nodes that starts after this one has ended.
+    next_index: Option<usize>,
 }
 
 struct Store {
@@ -117,6 +123,7 @@ impl ResidualCapacity {
         for contact in &scenario.contacts {
             capacity.add_contact(availability, contact, scenario.settings.duration_s);
         }
+        capacity.chain_links();
         loads.iter().for_each(|load| capacity.add_load(scenario, load));
         for channel in &mut capacity.channels {
             channel.by_interval.iter_mut().chain([&mut channel.overall]).for_each(Usage::accumulate_totals);
@@ -151,7 +158,26 @@ impl ResidualCapacity {
                     * PAYLOAD_SHARE
                     * f64::from(1.0 - contact.loss),
                 offers: [published, working],
+                next_index: None,
             });
+        }
+    }
+
+    /// Sets each link's `next_index`.
+    fn chain_links(&mut self) {
+        for (short, long) in self.short_links.iter().zip(&self.long_links) {
+            let get_key = |index: &usize| (self.links[*index].receiver, self.links[*index].period.start);
+            let mut indexes = [short.as_slice(), long].concat();
+            indexes.sort_by_key(get_key);
+            let find_next = |(position, index): (usize, &usize)| {
+                let (link, later) = (&self.links[*index], &indexes[position + 1..]);
+                let next = later.get(later.partition_point(|other| get_key(other) < (link.receiver, link.period.end)));
+                next.copied().filter(|next| self.links[*next].receiver == link.receiver)
+            };
+            let next_indexes = Vec::from_iter(indexes.iter().enumerate().map(find_next));
+            for (index, next_index) in indexes.into_iter().zip(next_indexes) {
+                self.links[index].next_index = next_index;
+            }
         }
     }
 
@@ -209,9 +235,44 @@ impl ResidualCapacity {
         links.filter(move |(_, link)| link.period.start < period.end && period.start < link.period.end)
     }
 
+    /// Returns when a hop that may start at `period.start` on the link at `link_index` ends, if that is within `period`.
+    /// A payload that nodes send in ranges continues on the pair's next contacts. It calls `use_link(link, request,
+    /// period)` for each transfer.
+    pub fn find_hop_end(
+        &self,
+        link_index: usize,
+        request: &Request,
+        period: Range<i64>,
+        mut use_link: impl FnMut(&Link, &Request, Range<i64>),
+    ) -> Option<i64> {
+        let (mut link, mut rest) = (&self.links[link_index], *request);
+        loop {
+            let window = period.start.max(link.period.start)..period.end.min(link.period.end);
+            let find_end = |part: &Request| self.find_transfer_end(link, part, window.clone(), |_, _| {});
+            if let Some(end_ms) = find_end(&rest) {
+                use_link(link, &rest, window);
+                return Some(end_ms);
+            }
+            let volume_bytes = link.bytes_per_ms / PAYLOAD_SHARE * (link.period.end - link.period.start) as f64;
+            if request.link_bytes <= volume_bytes * MIN_RANGED_SHARE {
+                return None;
+            }
+            let build_range = |chunk_count: u32| Request { link_bytes: f64::from(chunk_count * CHUNK_BYTES), ..rest };
+            let chunk_counts = Vec::from_iter(1..=rest.link_bytes as u32 / CHUNK_BYTES);
+            let chunk_count = chunk_counts.partition_point(|count| find_end(&build_range(*count)).is_some()) as u32;
+            let next = &self.links[link.next_index?];
+            if chunk_count == 0 || next.period.start >= period.end {
+                return None;
+            }
+            let range = build_range(chunk_count);
+            use_link(link, &range, window);
+            (link, rest.link_bytes) = (next, rest.link_bytes - range.link_bytes);
+        }
+    }
+
     /// Returns when a transfer that may start at `period.start` ends, if that is within `period`. It calls
     /// `use_air_time(interval, milliseconds)` for each interval that the transfer uses.
-    pub fn find_transfer_end(
+    fn find_transfer_end(
         &self,
         link: &Link,
         request: &Request,
@@ -245,14 +306,16 @@ impl ResidualCapacity {
         None
     }
 
-    /// Reserves the air time of a transfer on the link at `link_index` that may start at `start_ms`.
+    /// Reserves the air time of a hop on the link at `link_index` that may start at `start_ms`.
     pub fn reserve_transfer(&mut self, link_index: usize, request: &Request, start_ms: i64) {
-        let (link, mut uses) = (&self.links[link_index], Vec::new());
-        self.find_transfer_end(link, request, start_ms..i64::MAX, |interval, air_time_ms| {
-            uses.push((interval, air_time_ms))
+        let mut uses = Vec::new();
+        self.find_hop_end(link_index, request, start_ms..i64::MAX, |link, part, period| {
+            self.find_transfer_end(link, part, period, |interval, air_time_ms| {
+                uses.push((link.channel_index, interval, air_time_ms))
+            });
         });
-        let channel = &mut self.channels[link.channel_index];
-        for (interval, air_time_ms) in uses {
+        for (channel_index, interval, air_time_ms) in uses {
+            let channel = &mut self.channels[channel_index];
             channel.by_interval[interval - channel.first_interval].reserved_ms += air_time_ms;
             channel.overall.reserved_ms += air_time_ms;
         }

@@ -1,7 +1,7 @@
 //! Earliest arrivals over [`ResidualCapacity`].
 //!
 //! It is Dijkstra's algorithm on *stays*: a node has the observation from an arrival until its store has no room for it.
-//! A node can have several stays, so a route that avoids a full period is found too. A hop uses one contact.
+//! A node can have several stays, so a route that avoids a full period is found too. A hop uses one contact, or, in ranges, successive contacts of one pair.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -114,7 +114,7 @@ impl Router {
                 let limit_ms = link.period.end.min(stay.end);
                 while start_ms < limit_ms.min(settled_from[node.index()]) && expanded_until[node.index()] < period.end {
                     start_ms = self.find_change(capacity, request, node, start_ms..limit_ms, false);
-                    let Some(arrival_ms) = capacity.find_transfer_end(link, request, start_ms..limit_ms, |_, _| {})
+                    let Some(arrival_ms) = capacity.find_hop_end(link_index, request, start_ms..stay.end, |_, _, _| {})
                     else {
                         break;
                     };

@@ -77,11 +77,10 @@ impl Host<'_> {
         let scenario = self.environment.scenario;
         let region = scenario.areas[scenario.visits[visit as usize].area].get_region();
         let candidates = self.store.find_items(region);
-        // A client whose fetch fails asks again, and only that answer has what the failed payload had displaced.
-        let can_fail = self.faults.has_read_errors
-            || candidates.iter().any(|item| self.store.is_corrupt(get_observation_index(item)));
-        if self.environment.options.is_traced && !can_fail {
-            self.summary.intact_at_entries.push((visit, self.store.list_intact()));
+        if self.environment.options.is_traced {
+            let indexes = candidates.iter().map(|item| get_observation_index(item));
+            let unreadable = indexes.filter(|index| self.faults.has_read_errors || self.store.is_corrupt(*index));
+            self.summary.intact_at_entries.push((visit, self.store.list_intact(), unreadable.collect()));
         }
         let ranking = rank_items(&candidates, region, self.view.get_fleet(), &Query::default(), self.clock);
         let listed = ranking.items.iter().map(|ranked| &candidates[ranked.index]);

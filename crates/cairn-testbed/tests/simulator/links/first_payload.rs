@@ -81,3 +81,21 @@ fn both_directions_start_on_a_slowed_half_duplex_link() {
         assert_within(get_link(&simulation, DOWNLOAD, sender).first_payload_s.unwrap() - DOWNLOAD_START_S, 0.0..20.0);
     }
 }
+
+#[test]
+fn first_transfer_takes_only_its_air_time_and_that_of_the_headers() {
+    let mut scenario = build_scenario(100, 150_000);
+    let with_headers = simulate_valid(&scenario);
+    scenario.settings.model.kinds[0].is_distinct = false;
+    let without_headers = simulate_valid(&scenario);
+    let header_bytes =
+        get_link(&with_headers, UPLOAD, SCOUT).wire_bytes - get_link(&without_headers, UPLOAD, SCOUT).wire_bytes;
+    let first = list_arrivals(&with_headers, UPLOAD, SCOUT).remove(0);
+    assert_within(first.end_s - first.start_s - header_bytes as f64 * 8.0 / 1e6, 1.25..1.3);
+    let arrivals = list_arrivals(&without_headers, UPLOAD, SCOUT);
+    assert!(arrivals.len() > 70);
+    for pair in arrivals.windows(2) {
+        assert_within(pair[0].end_s - pair[0].start_s, 1.25..1.3);
+        assert!(pair[1].start_s >= pair[0].end_s - 0.0111, "{pair:?} overlap by more than the delay");
+    }
+}
