@@ -18,6 +18,8 @@ use crate::timer::Timer;
 
 /// A satellite relays for this long after a relay request or an offer in the replication class, to the stations that it meets as soon.
 const RELAY_CYCLES: i64 = 8;
+/// One more loss leaves an observation that this many stations hold with a single copy.
+const MAX_SCARCE_HOLDER_COUNT: usize = 2;
 
 /// Returns the old members of `cache` whose streams have no receipt here. Stations announce every live receipt to a
 /// satellite that relays, so they have retired those streams, and all hold them. No receipt would end their protection.
@@ -42,15 +44,6 @@ pub fn spare_endangered(ranked: &mut Vec<Victim>, max_bytes: u64) {
         remaining_bytes -= if victim.tier == Tier::Endangered { victim.size_bytes.into() } else { 0 };
         is_evictable
     });
-}
-
-/// Orders the needed copies of `ranked` for an upload, if they are few.
-pub fn rank_for_upload(context: &Context, ranked: &mut [Victim]) {
-    let start = ranked.iter().take_while(|victim| victim.relay_rank.is_none()).count();
-    let end = start + ranked[start..].iter().take_while(|victim| victim.relay_rank.is_some()).count();
-    if end - start < MIN_BATCHED_COUNT {
-        sort_by_excess(context, &mut ranked[start..end], |victim| (victim.captured_at, victim.size_bytes));
-    }
 }
 
 /// Returns whether `offer` has only deliveries that score too little to be sent for a predicted area.
@@ -168,6 +161,21 @@ impl Protection {
     /// Returns the time until this satellite meets a station that lacked `alias` at the last review.
     pub fn find_delay_ms(&self, alias: Alias) -> Option<i64> {
         self.iter_lacking(alias).next()?.delay_ms
+    }
+
+    /// Orders the needed copies of `ranked` for an upload. `has_loss`: a station has lost data, and others may have too, so
+    /// the copies that at most [`MAX_SCARCE_HOLDER_COUNT`] stations hold go last.
+    pub fn rank_for_upload(&self, context: &Context, ranked: &mut [Victim], has_loss: bool) {
+        let start = ranked.iter().take_while(|victim| victim.relay_rank.is_none()).count();
+        let end = start + ranked[start..].iter().take_while(|victim| victim.relay_rank.is_some()).count();
+        let needed = &mut ranked[start..end];
+        if needed.len() < MIN_BATCHED_COUNT {
+            sort_by_excess(context, needed, |victim| (victim.captured_at, victim.size_bytes));
+        }
+        if has_loss {
+            let count_holders = |alias| self.destinations.len() - self.iter_lacking(alias).count();
+            needed.sort_by_cached_key(|victim| count_holders(victim.alias) <= MAX_SCARCE_HOLDER_COUNT);
+        }
     }
 
     fn iter_lacking(&self, alias: Alias) -> impl Iterator<Item = &Destination> {
