@@ -14,7 +14,7 @@ use cairn_store::{Store, StoreError};
 
 use super::files::replace_file;
 use super::pages::{FileVersion, Section, decode_record_file, encode_record_file, read_optional_record_file};
-use super::slices::{decode_slice, get_plan_audience};
+use super::slices::{decode_slice, get_plan_audience, is_plan_complete};
 use super::{HeldPages, Keyring};
 
 pub struct Assembler {
@@ -211,9 +211,13 @@ impl Assembler {
         self.pages.get_manifest_pages().get_number()
     }
 
-    /// Returns the number of the newest plan of which this node holds a page, or 0.
+    /// Returns the number of the newest plan of which this node holds a page, less 1 while it lacks another, or 0.
     pub fn get_plan_number(&self) -> u64 {
-        self.pages.get_plan_pages().get_number()
+        let pages = self.pages.get_plan_pages();
+        let (number, first_page) = (pages.get_number(), pages.get(Section::Plan.get_key(self.plan_audience, 0)));
+        let is_complete = first_page.is_some_and(|page| page.version == number)
+            && is_plan_complete(pages, self.plan_audience).unwrap_or(false);
+        number.saturating_sub(u64::from(!is_complete))
     }
 }
 

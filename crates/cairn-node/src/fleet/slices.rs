@@ -64,12 +64,11 @@ pub fn descends_from(first_page: &Record, base_page: &Record) -> Result<bool> {
     Ok(first_page == base_page || (first_page.version > base_page.version && names_base))
 }
 
-/// Returns whether `pages` has every page of the whole plan, all of one version.
-pub fn is_plan_complete(pages: &PageSet) -> Result<bool> {
-    let Some(first_page) = get_first_page(pages) else { return Ok(true) };
+/// Returns whether `pages` has every page of the slice for `audience`, all of one version.
+pub fn is_plan_complete(pages: &PageSet, audience: Audience) -> Result<bool> {
+    let Some(first_page) = pages.get(Section::Plan.get_key(audience, 0)) else { return Ok(true) };
     let page_count = PlanPage::decode(first_page.body())?.page_count as usize;
-    let current =
-        pages.iter_section(Section::Plan, Audience::Stations).filter(|page| page.version == first_page.version);
+    let current = pages.iter_section(Section::Plan, audience).filter(|page| page.version == first_page.version);
     Ok(current.count() == page_count)
 }
 

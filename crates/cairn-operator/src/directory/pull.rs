@@ -66,7 +66,10 @@ impl Operator {
     pub fn pull_records(directory: &Path, records: Vec<Record>) -> Result<(Self, PullReport)> {
         let mut operator = Self::lock_directory(directory)?;
         let in_force = operator.verify_pages(records)?;
-        ensure!(is_plan_complete(in_force.get_plan_pages())?, "the station is still receiving a plan; try again");
+        ensure!(
+            is_plan_complete(in_force.get_plan_pages(), Audience::Stations)?,
+            "the station is still receiving a plan; try again"
+        );
         for (file_name, pages) in [(MANIFEST_FILE, &mut operator.manifest_pages), (PLAN_FILE, &mut operator.plan_pages)]
         {
             if directory.join(file_name).exists() {
@@ -86,7 +89,7 @@ impl Operator {
         let remote = in_force.to_manifest()?;
         let mut merged = local.clone();
         merged.merge_manifest(&remote);
-        if get_area_number(remote_pages) >= get_area_number(&self.manifest_pages) {
+        if has_later_areas(remote_pages, &self.manifest_pages) {
             merged.copy_areas(&remote);
         }
         revoke_repeated_names(&mut merged, self.choose_manifest_number());
@@ -139,6 +142,13 @@ impl Operator {
         let station_pages = remote_pages.iter().filter(|page| page.version == remote_page.version);
         self.commit_plan(station_pages.cloned().collect(), &plan)
     }
+}
+
+/// Equal numbers do not show equal areas, because a station may have received only some pages of that manifest.
+fn has_later_areas(remote_pages: &PageSet, local_pages: &PageSet) -> bool {
+    let is_new = |page: &Record| local_pages.get(page.key).is_none_or(|own| own != page && own.version <= page.version);
+    get_area_number(remote_pages) >= get_area_number(local_pages)
+        && remote_pages.iter_section(Section::Areas, Audience::All).any(is_new)
 }
 
 fn get_area_number(pages: &PageSet) -> Option<u64> {

@@ -3,6 +3,7 @@
 mod backups;
 mod bundles;
 mod clashes;
+mod rollouts;
 mod tables;
 
 #[track_caller]
