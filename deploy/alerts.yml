@@ -61,6 +61,8 @@ groups:
         expr: >
           max by (node, role) (cairn_fleet_manifest_number unless on (instance, node) cairn:outdated_report)
           < scalar(max(cairn_manifest_number))
+          or max by (node, role) (cairn_fleet_manifest_version_sum unless on (instance, node) cairn:outdated_report)
+          < scalar(max(cairn_fleet_manifest_version_sum{role="station"}))
           or max by (node, role) (cairn_fleet_plan_number unless on (instance, node) cairn:outdated_report)
           < scalar(max(cairn_plan_number))
         for: 3h

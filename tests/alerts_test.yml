@@ -55,6 +55,21 @@ tests:
           - { labels: '{alertname="CairnRolloutStalled"}', value: 1 }
           - { labels: '{alertname="CairnStationDown"}', value: 1 }
 
+  - name: a node with the newest manifest's number lacks some of its pages
+    interval: 5m
+    input_series:
+      - { series: 'cairn_manifest_number{instance="north"}', values: 8x48 }
+      - { series: 'cairn_fleet_manifest_number{instance="north",node="rover",role="robot"}', values: 8x48 }
+      - { series: 'cairn_fleet_manifest_number{instance="north",node="earlier-release",role="robot"}', values: 8x48 }
+      - { series: 'cairn_fleet_manifest_version_sum{instance="north",node="north",role="station"}', values: 24x48 }
+      - { series: 'cairn_fleet_manifest_version_sum{instance="north",node="rover",role="robot"}', values: 23x48 }
+      - { series: 'cairn_fleet_manifest_version_sum{instance="north",node="scout",role="robot"}', values: 24x48 }
+    promql_expr_test:
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 4h
+        exp_samples:
+          - { labels: '{alertname="CairnRolloutStalled",node="rover"}', value: 1 }
+
   - name: a cut-off station's old report and plan hide nothing
     interval: 5m
     input_series:

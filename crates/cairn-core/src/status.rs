@@ -130,6 +130,9 @@ pub struct DriverReport {
     /// Set instead of `clock_error_ms` if the node disagrees with its only peer.
     #[prost(message, optional, tag = "9")]
     pub clock_disagreement: Option<ClockDisagreement>,
+    /// The sum of the versions of the manifest's pages. `None` from release 0.3.0 and earlier.
+    #[prost(uint64, optional, tag = "10")]
+    pub manifest_version_sum: Option<u64>,
     /// How many of [`Health::item_count`] are further aliases of an id.
     #[prost(uint64, tag = "15")]
     pub repeat_count: u64,

@@ -151,6 +151,7 @@ impl Driver {
             remote_bytes,
             releasable_bytes,
             manifest_number: snapshot.manifest_number,
+            manifest_version_sum: Some(snapshot.operator_pages.get_manifest_pages().sum_versions()),
             plan_number: snapshot.plan_number,
             missed_pass_count: self.missed_passes.update_count(now, &snapshot.plan, &snapshot.recent_passes),
             unidentified_loss_count: self.handle.reported_capacity.unidentified_loss_count.load(Ordering::Relaxed),

@@ -350,6 +350,7 @@ class HealthDetails(BaseModel):
     free_bytes: int
     nominal_capacity_bytes: int | None = None
     manifest_number: int
+    manifest_version_sum: int | None = None
     plan_number: int
     missed_pass_count: int
     clock_error_s: float | None

@@ -48,7 +48,9 @@ pub struct Status {
     /// The peers that are connected now.
     pub open_links: Vec<String>,
     pub last_contact_at: Option<Timestamp>,
+    /// The newest manifest of which the node has a page.
     pub manifest_number: u64,
+    /// The newest plan of which the node has a page, less 1 while it lacks another.
     pub plan_number: u64,
     /// The end of this node's last scheduled pass before a gap of more than a day.
     pub plan_expires_at: Option<Timestamp>,
@@ -193,6 +195,9 @@ pub struct HealthDetails {
     #[serde(default)]
     pub nominal_capacity_bytes: Option<u64>,
     pub manifest_number: u64,
+    /// The sum of the versions of the manifest's pages, which is lower on a node that lacks one; null from release 0.3.0 and earlier.
+    #[serde(default)]
+    pub manifest_version_sum: Option<u64>,
     pub plan_number: u64,
     /// Planned contacts that ended without a link, since the node's start.
     pub missed_pass_count: u64,

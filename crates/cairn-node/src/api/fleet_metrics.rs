@@ -151,7 +151,7 @@ pub fn register_fleet(
 /// Name, help text and value.
 type ReportedGauge = (&'static str, &'static str, fn(&Health) -> Option<f64>);
 
-const REPORTED_GAUGES: [ReportedGauge; 10] = [
+const REPORTED_GAUGES: [ReportedGauge; 11] = [
     ("observations", "Observations held", |health| Some(health.observation_count as f64)),
     ("backlog_observations", "Unsaved observations in custody", |health| Some(health.backlog_count as f64)),
     ("backlog_bytes", "Unsaved payload bytes in custody", |health| Some(health.backlog_bytes as f64)),
@@ -167,6 +167,11 @@ const REPORTED_GAUGES: [ReportedGauge; 10] = [
         get_details(health)?.clock_error_s
     }),
     ("manifest_number", "The manifest in force", |health| Some(get_details(health)?.manifest_number as f64)),
+    (
+        "manifest_version_sum",
+        "The sum of the versions of the manifest's pages, which is lower while one is missing",
+        |health| Some(get_details(health)?.manifest_version_sum? as f64),
+    ),
     ("plan_number", "The plan in force", |health| Some(get_details(health)?.plan_number as f64)),
 ];
 

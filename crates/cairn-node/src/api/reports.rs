@@ -109,6 +109,7 @@ fn convert_health(health: &status::Health, reported_at: Timestamp) -> Health {
         free_bytes: health.capacity_bytes.saturating_sub(health.used_bytes.saturating_sub(cache_bytes)),
         nominal_capacity_bytes: report.nominal_capacity_bytes,
         manifest_number: report.manifest_number,
+        manifest_version_sum: report.manifest_version_sum,
         plan_number: report.plan_number,
         missed_pass_count: report.missed_pass_count,
         clock_error_s: report.clock_error_ms.map(|error_ms| error_ms as f64 / 1000.0),

@@ -114,6 +114,11 @@ impl PageSet {
     pub fn get_number(&self) -> u64 {
         self.iter().map(|record| record.version).max().unwrap_or(0)
     }
+
+    /// Returns a value that rises with each new or newer page, which [`Self::get_number`] does only with the first.
+    pub fn sum_versions(&self) -> u64 {
+        self.iter().map(|record| record.version).fold(0, u64::saturating_add)
+    }
 }
 
 /// Keeps the highest version of each page.
