@@ -245,9 +245,9 @@ impl Archive {
             && self.read_binding()?.is_none_or(|binding| binding.claim_id.is_some()))
     }
 
-    /// Connects and synchronizes for a node's start, and returns the newest archived manifest. The only error is a new
-    /// location that cannot work; the worker repeats whatever else fails, and reports it.
-    pub fn connect_at_start(&self) -> Result<Option<ManifestFile>> {
+    /// Connects and synchronizes for a node's start, and returns the files of the newest archived manifest. The only error is
+    /// a new location that cannot work; the worker repeats whatever else fails, and reports it.
+    pub fn connect_at_start(&self) -> Result<Vec<ManifestFile>> {
         let location = self.format_location();
         let is_known = self.read_binding()?.is_some_and(|binding| binding.location == location);
         let log_error =
@@ -260,18 +260,18 @@ impl Archive {
                 return Err(error).with_context(|| format!("archive {location} cannot be used"));
             }
             log_error(error);
-            return Ok(None);
+            return Ok(Vec::new());
         }
         self.synchronize_index().unwrap_or_else(log_error);
         self.check_marked_packs().unwrap_or_else(log_error);
         let search = read_newest_manifest(&self.reader.bucket, 0).map_err(|error| log_error(error.into()));
-        Ok(search.ok().and_then(|search| search.manifest))
+        Ok(search.map(|search| search.files).unwrap_or_default())
     }
 
-    /// Passes the newest archived manifest to `publish` if its number exceeds `number`, and fails if one may be newer still.
-    pub fn read_newer_manifest(&self, number: u64, publish: impl FnOnce(ManifestFile)) -> Result<()> {
+    /// Passes the files of the newest archived manifest to `publish` if its number exceeds `number`, and fails if one may be newer still.
+    pub fn read_newer_manifest(&self, number: u64, publish: impl FnMut(ManifestFile)) -> Result<()> {
         let search = read_newest_manifest(&self.reader.bucket, number + 1)?;
-        search.manifest.map(publish);
+        search.files.into_iter().for_each(publish);
         search.error.map_or(Ok(()), Err).context("cannot read the newest archived manifest")?;
         Ok(self.reader.confirm_location()?)
     }

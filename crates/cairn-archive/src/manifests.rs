@@ -3,6 +3,8 @@
 //! A station that is rebuilt from its archive alone needs them to apply retractions and revocations. `COPY` is 0 unless
 //! an earlier copy is damaged.
 
+use std::collections::HashSet;
+
 use anyhow::{Result, bail};
 use blake3::Hash;
 use bytes::Bytes;
@@ -38,9 +40,10 @@ pub fn upload_manifest(bucket: &Bucket, manifest: &ManifestFile) -> Result<()> {
 }
 
 pub struct ManifestSearch {
-    /// The intact manifest with the highest number.
-    pub manifest: Option<ManifestFile>,
-    /// Set if a copy with a higher number may exist, and is damaged or could not be read.
+    /// The different intact files with the highest number. The pages of a manifest can arrive apart, and neither names nor
+    /// modification times, which a copy changes, show which file has them all. So the caller merges them.
+    pub files: Vec<ManifestFile>,
+    /// Set if a file with other pages, and that number or a higher one, may exist and is damaged or could not be read.
     pub error: Option<BucketError>,
 }
 
@@ -58,19 +61,23 @@ pub fn read_newest_manifest(bucket: &Bucket, min_number: u64) -> Result<Manifest
         true
     });
     let listing_error = BucketError::extract_incomplete(result)?;
-    // The pages of one manifest can arrive apart, so several files can have its number.
-    candidates.sort_by_key(|(number, _, object)| std::cmp::Reverse((*number, object.last_modified)));
-    let (mut manifest, mut read_errors) = (None, Vec::new());
-    for (number, hash, object) in candidates.iter().take(MAX_COPY_COUNT) {
+    candidates.sort_by_key(|(number, ..)| std::cmp::Reverse(*number));
+    let (mut files, mut intact_hashes, mut read_errors) = (Vec::<ManifestFile>::new(), HashSet::new(), Vec::new());
+    for (number, hash, object) in candidates {
+        if files.first().is_some_and(|file| file.number > number) || read_errors.len() == MAX_COPY_COUNT {
+            break;
+        } else if intact_hashes.contains(&hash) {
+            continue;
+        }
         match bucket.read_object(object.location.as_ref()) {
-            Ok(bytes) if blake3::hash(&bytes) == *hash => {
-                read_errors.retain(|(other_hash, _)| other_hash != hash);
-                manifest = Some(ManifestFile { number: *number, bytes });
-                break;
+            Ok(bytes) if blake3::hash(&bytes) == hash => {
+                read_errors.retain(|(other_hash, _)| *other_hash != hash);
+                intact_hashes.insert(hash);
+                files.push(ManifestFile { number, bytes });
             }
-            Ok(_) => read_errors.push((*hash, BucketError::Failed(format!("{} is damaged", object.location)))),
-            Err(error) => read_errors.push((*hash, error)),
+            Ok(_) => read_errors.push((hash, BucketError::Failed(format!("{} is damaged", object.location)))),
+            Err(error) => read_errors.push((hash, error)),
         }
     }
-    Ok(ManifestSearch { manifest, error: listing_error.or(read_errors.into_iter().next().map(|(_, error)| error)) })
+    Ok(ManifestSearch { files, error: listing_error.or(read_errors.into_iter().next().map(|(_, error)| error)) })
 }

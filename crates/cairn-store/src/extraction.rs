@@ -57,9 +57,16 @@ impl Extraction {
 
     /// Returns whether the index is readable and has every synced commit, so that it lists each acknowledged record.
     fn has_current_index(&self) -> Result<bool> {
-        let min_generation = read_generation(&self.directory).unwrap_or(1);
+        // Every release writes the bound. Without it, the index may also lack its log.
+        let Some(min_generation) = read_generation(&self.directory) else { return Ok(false) };
         let generation = IndexView::open(&self.directory).ok().flatten().and_then(|index| index.read_generation().ok());
         Ok(generation >= Some(min_generation) && !is_rebuild_unfinished(&self.directory)?)
+    }
+
+    /// Returns whether the index shows which payloads are only in the station's archive. A lost or rebuilt one does not.
+    pub fn lists_packed_payloads(&self) -> Result<bool> {
+        let state = IndexView::open(&self.directory).ok().flatten().and_then(|index| index.read_archive_state().ok());
+        Ok(state.is_some_and(|state| state.is_synchronized) && self.has_current_index()?)
     }
 
     /// Passes what it finds to `visit`, until that returns false.

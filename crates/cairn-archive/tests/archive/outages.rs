@@ -143,11 +143,11 @@ fn a_start_gets_the_newest_intact_manifest() {
     archive.upload_manifest(&new).unwrap();
     let name: Path = list_names(&objects.inner, ".records").remove(0);
     archive.upload_manifest(&old).unwrap();
-    assert_eq!(archive.connect_at_start().unwrap().as_ref(), Some(&new));
+    assert_eq!(archive.connect_at_start().unwrap(), std::slice::from_ref(&new));
     edit_object(&objects.inner, &name, |bytes| bytes[0] ^= 1);
-    assert_eq!(archive.connect_at_start().unwrap(), Some(old));
+    assert_eq!(archive.connect_at_start().unwrap(), [old]);
     archive.upload_manifest(&new).unwrap();
-    assert_eq!(archive.connect_at_start().unwrap(), Some(new));
+    assert_eq!(archive.connect_at_start().unwrap(), [new]);
 }
 
 fn list_announcements(disk: &Disk) -> Vec<Unreadable> {

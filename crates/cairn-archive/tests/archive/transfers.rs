@@ -30,18 +30,18 @@ fn damaged_manifest_is_an_error_unless_an_intact_copy_or_a_newer_one_exists() {
     [&old, &middle].into_iter().for_each(|manifest| archive.upload_manifest(manifest).unwrap());
     let name = damage_last_copy();
     let search = read_newest_manifest(&bucket, 0).unwrap();
-    assert_eq!(search.manifest, Some(old));
+    assert_eq!(search.files, [old]);
     assert!(search.error.expect("the damage is an error").to_string().contains(name.as_ref()));
     archive.read_newer_manifest(7, drop).unwrap_err();
     archive.read_newer_manifest(8, drop).unwrap();
 
     archive.upload_manifest(&middle).unwrap();
     let search = read_newest_manifest(&bucket, 0).unwrap();
-    assert_eq!((search.manifest, search.error), (Some(middle), None));
+    assert_eq!((search.files, search.error), (vec![middle], None));
     damage_last_copy();
     archive.upload_manifest(&new).unwrap();
     let search = read_newest_manifest(&bucket, 0).unwrap();
-    assert_eq!((search.manifest, search.error), (Some(new), None));
+    assert_eq!((search.files, search.error), (vec![new], None));
 }
 
 #[test]

@@ -108,11 +108,13 @@ pub fn open_with_archive(
     };
     let (mut store, mut restored, mut archive) = open_store(assembler)?;
     let initial_count = store.read_archive_state()?.packed_count;
-    let manifest = run_outside_runtime(|| archive.connect_at_start())?;
-    let archived_manifest = manifest.map_or(Ok(Vec::new()), |manifest| assembler.apply_record_file(manifest.bytes));
-    let archived_manifest = archived_manifest
-        .inspect_err(|error| tracing::error!("starting without the archived manifest: {error:#}"))
-        .unwrap_or_default();
+    let mut archived_manifest = Vec::new();
+    for file in run_outside_runtime(|| archive.connect_at_start())? {
+        match assembler.apply_record_file(file.bytes) {
+            Ok(records) => archived_manifest.extend(records),
+            Err(error) => tracing::error!("starting without a file of the archived manifest: {error:#}"),
+        }
+    }
     let previous_fleet = assembler.get_fleet();
     assembler.take_changes();
     store.set_fleet(assembler.get_fleet());

@@ -11,15 +11,18 @@ use cairn_model::alias::AliasSet;
 use cairn_model::chunk::ChunkHashes;
 use cairn_model::envelope::Envelope;
 use cairn_model::frame::Frame;
+use cairn_model::record::Record;
 use cairn_model::transfer::TransferClass;
 use cairn_node::config::Scope;
+use cairn_node::fleet::{HeldPages, abbreviate_list};
 use cairn_store::{Extracted, Extraction, IndexView, ListedPayload, scan_pack};
 use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::sync::mpsc;
 
-use super::import_sources::find_data_directories;
+use super::import_sources::{find_archive_location, find_data_directories};
 use crate::connection::{Connection, read_file};
+use crate::fleet::station::require_records;
 use crate::signals::run_until_signal;
 
 /// Requests in progress share the station's syncs.
@@ -47,7 +50,7 @@ enum Finding {
     /// The signed pages of an archive's manifest.
     #[cfg_attr(not(feature = "archive"), expect(dead_code))]
     Manifest {
-        records: Vec<Bytes>,
+        pages: HeldPages,
         /// Dropped once the station has answered. Only the manifest may list the sources of the observations.
         _completion: std::sync::mpsc::Sender<()>,
     },
@@ -74,9 +77,23 @@ struct Summary {
 }
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
-    let (mut sources, mut problems) = (Vec::new(), Vec::new());
+    let (mut sources, mut problems, mut unlisted_archives) = (Vec::new(), Vec::new(), Vec::new());
     for text in &arguments.sources {
-        sources.extend(Source::parse(text, &mut problems)?);
+        for source in Source::parse(text, &mut problems)? {
+            if let Source::DataDirectory(directory) = &source
+                && let Some(location) = find_archive_location(Path::new(text))
+                && !Extraction::new(directory).lists_packed_payloads()?
+            {
+                unlisted_archives.push(format!(
+                    "the index of {directory:?} does not show what is only in packs; also import the location in its \
+                     [archive], {location:?}"
+                ));
+            }
+            sources.push(source);
+        }
+    }
+    if sources.iter().all(|source| matches!(source, Source::DataDirectory(_) | Source::PackFile(_))) {
+        problems.extend(unlisted_archives);
     }
     problems.iter().for_each(|problem| eprintln!("skipped: {problem}"));
     let mut summary = Summary { problem_count: problems.len() as u64, ..Summary::default() };
@@ -245,10 +262,15 @@ fn read_archive(location: cairn_archive::Location, sender: &FindingSender) -> Re
     for error in error.into_iter().chain(search.error) {
         send_finding(sender, Finding::Damage(error.to_string()))?;
     }
-    if let Some(manifest) = search.manifest {
-        let records = cairn_node::fleet::pages::split_record_file(manifest.bytes)?;
+    if !search.files.is_empty() {
+        let mut pages = HeldPages::default();
+        for file in search.files {
+            for bytes in cairn_node::fleet::pages::split_record_file(file.bytes)? {
+                pages.insert_page(Record::parse(bytes)?);
+            }
+        }
         let (_completion, completed) = std::sync::mpsc::channel();
-        send_finding(sender, Finding::Manifest { records, _completion })?;
+        send_finding(sender, Finding::Manifest { pages, _completion })?;
         let _ = completed.recv();
     }
     for pack in packs.iter().rev() {
@@ -277,10 +299,9 @@ async fn import_findings<T: Send + 'static>(
     let import_finding = async |finding| match finding {
         Finding::Observation { envelope, payload } => import_observation(client, *envelope, payload).await,
         Finding::Damage(problem) => Ok(Outcome::Skipped(problem)),
-        Finding::Manifest { records, _completion } => match client.publish_records(records).await {
-            // Status 409: the station's manifest is newer.
-            Err(error) if error.get_status() != Some(409) => Ok(Outcome::Skipped(format!("the manifest: {error}"))),
-            _ => Ok(Outcome::ManifestOffered),
+        Finding::Manifest { pages, _completion } => match offer_manifest(client, pages).await {
+            Ok(()) => Ok(Outcome::ManifestOffered),
+            Err(error) => Ok(Outcome::Skipped(format!("the manifest: {error:#}"))),
         },
         Finding::Absent(ListedPayload { id: Some(id), .. }) if is_held(client, &id.to_string()).await? => {
             Ok(Outcome::AlreadyHeld)
@@ -307,6 +328,25 @@ async fn import_findings<T: Send + 'static>(
         }
     }
     reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+/// Fails unless the station afterwards has every change in `pages`.
+async fn offer_manifest(client: &Client, mut pages: HeldPages) -> Result<()> {
+    pages.merge_manifest()?;
+    match client.publish_records(pages.iter().map(Record::as_bytes)).await {
+        // The station's manifest is newer, or the two have diverged.
+        Err(error) if error.get_status() == Some(409) => {}
+        result => return Ok(result?),
+    }
+    let in_force = HeldPages::from_iter(require_records(client).await?);
+    let merged: HeldPages = in_force.iter().chain(pages.iter()).cloned().collect();
+    let changes = in_force.to_manifest()?.list_changes(&merged.to_manifest()?);
+    ensure!(
+        changes.is_empty(),
+        "that of the station has diverged from it, and lacks these changes: {}; repeat them, and publish",
+        abbreviate_list(&changes)
+    );
+    Ok(())
 }
 
 /// Returns whether the station serves the payload. Its index alone may list a copy that is damaged or gone.

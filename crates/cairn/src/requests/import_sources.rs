@@ -9,6 +9,11 @@ use cairn_store::Extraction;
 
 const BUNDLED_DATA_DIRECTORY: &str = "data";
 
+/// Returns the archive location in the configuration of the bundle at `path`, if that has one.
+pub fn find_archive_location(path: &Path) -> Option<String> {
+    Some(Config::load(&path.join(CONFIG_FILE)).ok()?.archive?.location)
+}
+
 /// Returns `path` if it is a data directory. For a bundle, it returns both its own `data` and the directory that it
 /// configures. Adds to `problems` what suggests that the node's observations are elsewhere.
 pub fn find_data_directories(path: &Path, problems: &mut Vec<String>) -> Result<Vec<PathBuf>> {

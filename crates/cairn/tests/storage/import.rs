@@ -35,19 +35,23 @@ async fn import_reports_what_the_index_lists_until_another_source_supplies_it() 
     assert!(!is_success && output.matches("not in its segments").count() == 2, "{output}");
 }
 
-#[tokio::test]
-async fn a_station_that_is_rebuilt_from_an_archive_alone_applies_its_manifest() {
-    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let archive = copy_bundle(RELEASE, "south", directories[0].path()).join("archive");
+/// Returns an archive whose manifest has the fixture's retraction, and the number of that manifest.
+async fn prepare_archive(directory: &Path) -> (PathBuf, u64) {
+    let archive = copy_bundle(RELEASE, "south", directory).join("archive");
     let south = NodeProcess::start(archive.parent().unwrap());
-    let expected_number = south.build_client().get_status().await.unwrap().manifest_number;
+    let number = south.build_client().get_status().await.unwrap().manifest_number;
     let has_manifest = || {
         let mut entries = fs::read_dir(archive.join("manifests")).into_iter().flatten().flatten();
         entries.any(|entry| entry.path().extension().is_some_and(|extension| extension == "records"))
     };
     assert!((0..6000).any(|_| (std::thread::sleep(std::time::Duration::from_millis(10)), has_manifest()).1));
-    drop(south);
+    (archive, number)
+}
 
+#[tokio::test]
+async fn a_station_that_is_rebuilt_from_an_archive_alone_applies_its_manifest() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (archive, expected_number) = prepare_archive(directories[0].path()).await;
     let [south, north] = ["south", "north"].map(|name| copy_wiped_bundle(name, directories[1].path()));
     edit_config(&south, |config| config["archive"]["location"] = archive.to_str().unwrap().into());
     assert_eq!(NodeProcess::start(&south).build_client().get_status().await.unwrap().manifest_number, expected_number);
@@ -55,6 +59,81 @@ async fn a_station_that_is_rebuilt_from_an_archive_alone_applies_its_manifest() 
     assert!(north.build_client().get_status().await.unwrap().manifest_number < expected_number);
     assert!(run_on_bundle("import", &archive, &["--url", &north.url, "--token", &north.token]).0);
     assert_eq!(north.build_client().get_status().await.unwrap().manifest_number, expected_number);
+}
+
+#[tokio::test]
+async fn a_copied_archive_gives_every_page_of_its_manifest_whichever_file_is_the_latest() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (archive, number) = prepare_archive(directories[0].path()).await;
+    let partial = fs::read(get_release_directory(RELEASE).join("first-manifest.records")).unwrap();
+    let path = archive.join(format!("manifests/{number}.{}.0.records", blake3::hash(&partial)));
+    fs::write(&path, partial).unwrap();
+    let later_time = std::time::SystemTime::now() + std::time::Duration::from_secs(60);
+    fs::File::open(path).unwrap().set_modified(later_time).unwrap();
+
+    let [south, north] = ["south", "north"].map(|name| copy_wiped_bundle(name, directories[1].path()));
+    let north = NodeProcess::start(&north);
+    let (is_success, output) = run_import(&archive, &north);
+    assert!(is_success, "{output}");
+    edit_config(&south, |config| config["archive"]["location"] = archive.to_str().unwrap().into());
+    for station in [north, NodeProcess::start(&south)] {
+        assert_eq!(station.build_client().get_status().await.unwrap().manifest_number, number);
+    }
+}
+
+#[tokio::test]
+async fn import_fails_while_the_station_lacks_a_change_of_a_diverged_manifest() {
+    let directories = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let (archive, _) = prepare_archive(directories[0].path()).await;
+    let north = NodeProcess::start(&copy_wiped_bundle("north", directories[1].path()));
+    let (original, restored) = (get_release_directory(RELEASE).join("fleet"), directories[2].path());
+    let run_fleet_command = |arguments: &[&str]| {
+        let mut command = std::process::Command::new(BINARY);
+        command.env("CAIRN_FLEET", restored).env("CAIRN_URL", &north.url).env("CAIRN_TOKEN", &north.token);
+        let output = command.arg("fleet").args(arguments).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    };
+    fs::copy(original.join("operator.key"), restored.join("operator.key")).unwrap();
+    [&["pull"][..], &["set-address", "south", "127.0.0.1:9"], &["publish"]].into_iter().for_each(run_fleet_command);
+    let (is_success, output) = run_import(&archive, &north);
+    assert!(!is_success && output.contains("lacks these changes") && output.contains("retract "), "{output}");
+
+    fs::copy(original.join("manifest.records"), restored.join("manifest.records")).unwrap();
+    [&["pull"][..], &["publish"]].into_iter().for_each(run_fleet_command);
+    let (is_success, output) = run_import(&archive, &north);
+    assert!(is_success, "{output}");
+}
+
+#[test]
+fn import_asks_for_the_archive_of_a_station_whose_index_is_lost() {
+    let directory = tempfile::tempdir().unwrap();
+    let north = NodeProcess::start(&copy_wiped_bundle("north", directory.path()));
+    let south = copy_bundle(RELEASE, "south", directory.path());
+    // The start of this release records the total size, without which the import fails anyway.
+    drop(NodeProcess::start(&south));
+    for name in ["index.sqlite", "index.sqlite-wal", "index.sqlite-shm"] {
+        fs::remove_file(south.join("data").join(name)).unwrap();
+    }
+    let (is_success, output) = run_import(&south, &north);
+    assert!(!is_success && output.contains("also import the location"), "{output}");
+    let archive = south.join("archive");
+    let options = [archive.to_str().unwrap(), "--url", &north.url, "--token", &north.token];
+    let (is_success, output) = run_on_bundle("import", &south, &options);
+    assert!(is_success, "{output}");
+}
+
+#[tokio::test]
+async fn import_fails_for_a_copy_that_ends_before_the_log_and_the_generation() {
+    let directory = tempfile::tempdir().unwrap();
+    let north = NodeProcess::start(&copy_wiped_bundle("north", directory.path()));
+    let robot = copy_wiped_bundle("robot", directory.path());
+    assert!(run_on_bundle("repair", &robot, &[]).0);
+    put_payload(&NodeProcess::start(&robot).build_client(), vec![1; 5000]).await.unwrap();
+    for name in ["index.sqlite-wal", "index.sqlite-shm", "generation", "segments/00000000"] {
+        fs::remove_file(robot.join("data").join(name)).unwrap();
+    }
+    let (is_success, output) = run_import(&robot, &north);
+    assert!(!is_success && output.contains("may lack records"), "{output}");
 }
 
 /// Returns a running station without observations, and a robot's bundle whose data directory has some.
