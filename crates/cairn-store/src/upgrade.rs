@@ -14,7 +14,7 @@ use crate::early_eviction::{free_records, list_cached_records};
 use crate::error::{Result, StoreError};
 use crate::index::INDEX_FILE;
 use crate::index::file::IndexFile;
-use crate::index::migrations::{migrate_schema, needs_upgrade};
+use crate::index::migrations::{migrate_schema, needs_only_small_migrations, needs_upgrade};
 use crate::index::page_checksum::PAGE_BYTES;
 use crate::index::read::read_alias_set;
 use crate::index::row::visit_rows;
@@ -43,6 +43,18 @@ pub fn read_index_bytes(connection: &Connection) -> Result<u64> {
 /// Returns an upper bound of the free space that a migration needs: it may rewrite every page, and add as many.
 pub fn estimate_required_bytes(connection: &Connection) -> Result<u64> {
     Ok(2 * read_index_bytes(connection)? + NEW_TABLE_BYTES)
+}
+
+/// As [`estimate_required_bytes`], but lower for an index of release 0.3.0. There, each block that has a header may change:
+/// that takes its page and a new one in the log, and the new one in the index.
+pub fn measure_required_bytes(connection: &Connection, config: &StoreConfig) -> Result<u64> {
+    let max_bytes = estimate_required_bytes(connection)?;
+    if !needs_only_small_migrations(connection, config)? {
+        return Ok(max_bytes);
+    }
+    let sql = "SELECT count(*) FROM (SELECT DISTINCT stream, sequence / 64 FROM headers)";
+    let block_count: u32 = connection.query_row(sql, [], |row| row.get(0))?;
+    Ok(max_bytes.min(3 * PAGE_BYTES as u64 * u64::from(block_count) + NEW_TABLE_BYTES))
 }
 
 /// Returns the whole payloads in the cache class: other nodes' observations first, and then oldest first.

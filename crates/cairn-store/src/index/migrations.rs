@@ -45,6 +45,9 @@ const MIGRATIONS: &[Migration] = &[
     Migration { sql: include_str!("migrations/repeated_ids.sql"), backfill: None },
 ];
 
+/// The schema versions, from that of release 0.3.0 on, whose migration writes only new tables, single rows and `header_blocks`.
+const SMALL_MIGRATION_VERSIONS: std::ops::Range<usize> = 9..12;
+
 /// Refuses an index that a newer release has migrated further.
 fn list_missing_migrations(connection: &Connection, config: &StoreConfig) -> Result<&'static [Migration]> {
     let version: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
@@ -60,6 +63,12 @@ fn list_missing_migrations(connection: &Connection, config: &StoreConfig) -> Res
 /// Returns whether an earlier release wrote the index.
 pub fn needs_upgrade(connection: &Connection, config: &StoreConfig) -> Result<bool> {
     Ok((1..MIGRATIONS.len()).contains(&list_missing_migrations(connection, config)?.len()))
+}
+
+/// Returns whether every missing migration is among [`SMALL_MIGRATION_VERSIONS`].
+pub fn needs_only_small_migrations(connection: &Connection, config: &StoreConfig) -> Result<bool> {
+    let version = MIGRATIONS.len() - list_missing_migrations(connection, config)?.len();
+    Ok((version..MIGRATIONS.len()).all(|version| SMALL_MIGRATION_VERSIONS.contains(&version)))
 }
 
 /// Applies the migrations that the index lacks. An error of `prepare_commit` rolls all of them back.

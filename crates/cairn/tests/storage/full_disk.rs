@@ -254,16 +254,36 @@ async fn a_full_robot_of_the_first_release_starts_without_room_for_a_salvage() {
     assert!(is_mounted, "skipped, but with a mount the full robot of the first release did not start");
 }
 
-/// Upgrades the directory by the command `arguments`. Returns false if it cannot mount a disk.
-async fn check_start_with_backlog(put_count: u32, free_bytes: u64, arguments: &[&str]) -> bool {
-    let directory = tempfile::tempdir().unwrap();
+/// Returns a disk without reserved space that has `free_bytes` left, and the file that fills it.
+fn mount_nearly_full_disk(bundle: PathBuf, free_bytes: u64) -> Option<(SmallDisk, File)> {
     let script = "mv data old && mkdir data && mount -t tmpfs -o size=64M data data && cp -rT old data \
 && : > data/ballast && echo && exec cat";
-    let bundle = copy_robot_with_backlog(directory.path(), put_count).await;
-    let Some(disk) = SmallDisk::mount_with_script(bundle, script) else { return false };
+    let disk = SmallDisk::mount_with_script(bundle, script)?;
     disk.fill_disk();
     let filler = File::options().write(true).open(disk.get_filler_path()).unwrap();
     filler.set_len(filler.metadata().unwrap().len() - free_bytes).unwrap();
+    Some((disk, filler))
+}
+
+#[test]
+fn the_check_asks_a_robot_of_the_previous_release_only_for_the_space_that_its_start_needs() {
+    for (free_bytes, is_enough) in [(0, false), (400_000, true)] {
+        let directory = tempfile::tempdir().unwrap();
+        let bundle = copy_bundle("4119570", "robot", directory.path());
+        let Some((disk, _)) = mount_nearly_full_disk(bundle, free_bytes) else { return };
+        let output = disk.build_command().args(["node", "--check"]).arg(&disk.bundle).output().unwrap();
+        assert_eq!(output.status.success(), is_enough, "{output:?}");
+        if is_enough {
+            disk.start_node();
+        }
+    }
+}
+
+/// Upgrades the directory by the command `arguments`. Returns false if it cannot mount a disk.
+async fn check_start_with_backlog(put_count: u32, free_bytes: u64, arguments: &[&str]) -> bool {
+    let directory = tempfile::tempdir().unwrap();
+    let bundle = copy_robot_with_backlog(directory.path(), put_count).await;
+    let Some((disk, filler)) = mount_nearly_full_disk(bundle, free_bytes) else { return false };
     let output = disk.build_command().args(arguments).arg(&disk.bundle).stdin(Stdio::null()).output().unwrap();
     if !output.status.success() {
         let message = String::from_utf8_lossy(&output.stderr);
