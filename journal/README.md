@@ -124,6 +124,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A restarted station never compared through robots or a restarting satellite](carriers-drop-summaries.md)
 - [A station stayed `catching_up`, and named nobody](catching-up-names-nobody.md)
 - [A certificate with a byte order mark was called a wrong pair](certificate-with-byte-order-mark.md)
+- [`node --check` refused a full robot that could start](check-refuses-full-robot.md)
 - [The checker demanded what no node could have done](checker-judges-in-hindsight.md)
 - [One condition for a claim of completeness](claim-condition.md)
 - [A claim arrived before a redrawn area, or a kind that became distinct](claim-outruns-areas-and-kinds.md)
@@ -139,6 +140,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A row that was commented out enrolled a node](comment-row-enrols-node.md)
 - [A restarted station never compared through a robot with a budget or short passes](comparison-stops-at-limited-robot.md)
 - [A carrier that could not deliver kept an upload for ever](confirmation-is-not-progress.md)
+- [A copied archive gave only some pages of its manifest](copied-archive-gives-partial-manifest.md)
 - [A corrected clock made a linked node look silent](corrected-clock-makes-node-look-silent.md)
 - [After a step back of its clock, a sender resent nothing on a lasting link](corrected-clock-stops-resends.md)
 - [A corrected scan hid a valid one, and counted as coverage](corrected-scan-hides-valid-scan.md)
@@ -231,7 +233,10 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [Import and export succeeded without the data](import-and-export-succeed-without-data.md)
 - [Import succeeded without an unmounted disk, and without known losses](import-ignores-absent-disk-and-known-losses.md)
 - [Import succeeded without a damaged manifest](import-ignores-damaged-manifest.md)
+- [An import took a diverged manifest for an older one](import-ignores-diverged-manifest.md)
+- [Without an index, an import did not ask for a station's archive](import-omits-packs-without-index.md)
 - [An import failed for a record that its source had replaced](import-reports-replaced-record.md)
+- [An import trusted the index of an interrupted copy](import-trusts-interrupted-copy.md)
 - [An import trusted an outdated index over zeroed segments](import-trusts-outdated-index.md)
 - [A read error during a statement discarded the control records](index-read-error-counts-as-damage.md)
 - [`half_life_s = inf` stopped `plan publish`](infinite-half-life.md)
@@ -308,6 +313,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A pack that returned with one bad byte was never read again](pack-returns-altered.md)
 - [A tiered station exceeded its quota by a third](packed-rows-exceed-quota.md)
 - [Parallel reads from a slow object store timed out for ever](parallel-reads-time-out.md)
+- [A node with some pages of a manifest counted as up to date](partial-manifest-counts-as-rolled-out.md)
 - [A carrier never got the whole of a payload inside which a pass had ended](partly-uploaded-payload-never-carried.md)
 - [A passing read error on the index caused a rebuild](passing-index-error-forces-rebuild.md)
 - [A paused satellite kept a claim from a shared clock lead](paused-satellite-keeps-postdated-claim.md)
@@ -320,6 +326,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A backup that was published at a new station displaced a robot in service](published-backup-displaces-robot.md)
 - [A published page that clashed with an old backup waited for a pull](published-page-waits-for-pull.md)
 - [A pull discarded undos](pull-discards-undo.md)
+- [A pull during a rollout deleted areas from the fleet](pull-during-rollout-drops-areas.md)
 - [A pull renumbered the kinds that 0.3.0 had published](pull-renumbers-released-kinds.md)
 - [An upgrade left intact records in the quarantine, and called them damaged](quarantine-waits-for-second-start.md)
 - [A station's query omitted unreadable hazards under a fresh claim](query-omits-unreadable-hazard.md)
@@ -404,6 +411,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A second loss of a repaired payload was not announced](second-loss-is-not-announced.md)
 - [The second of two overlapping passes idled on a small robot](second-pass-idles-on-small-robot.md)
 - [A claim kept a shared clock lead after the clocks were corrected](shared-clock-lead-postdates-claim.md)
+- [Two nodes with one index replaced each other's link](shared-index-replaces-links.md)
 - [A silent or slow archive](silent-archive.md)
 - [A robot with two links sent a station neither its last copy nor anything else](simultaneous-links-withhold-last-copy.md)
 - [An alias that was skipped in an interrupted pass never arrived](skipped-alias-escapes-claim.md)

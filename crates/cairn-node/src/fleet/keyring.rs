@@ -62,6 +62,13 @@ impl Keyring {
         self.peers.read().iter().any(|peer| has_source(&peer.entry))
     }
 
+    /// Returns whether `certificate` has the current key of `node` in the manifest.
+    pub fn is_current_key(&self, node: NodeId, certificate: &CertificateDer<'_>) -> bool {
+        let listed_key = self.peers.read().get(node.index()).and_then(|peer| peer.entry.keys.last().cloned());
+        extract_public_key(certificate)
+            .is_ok_and(|key| listed_key.is_some_and(|listed| listed[..] == key.as_bytes()[..]))
+    }
+
     /// Returns the node that `certificate` names, if it may have a link. The caller has verified the chain to the CA.
     ///
     /// A key that the manifest lacks is accepted: the CA certified it, so it is from a manifest that is still to arrive.

@@ -34,7 +34,7 @@ use super::manifest_request::ManifestRequests;
 use super::outbox::Outbox;
 use super::profile::PlanHint;
 use super::sender::compute_read_ahead_bytes;
-use super::tls::{TlsConfigs, authenticate_connection};
+use super::tls::{TlsConfigs, authenticate_connection, get_peer_certificate};
 use crate::config::DiscoveryConfig;
 use crate::emulation::EmulationConfig;
 use crate::handle::NodeHandle;
@@ -186,7 +186,7 @@ impl LinkManager {
     fn open_link(&mut self, connection: Connection, path_kind: PathKind) -> Result<()> {
         // A manifest that arrives after this is checked against the open link.
         self.refresh_snapshot();
-        let peer = authenticate_connection(&connection, &self.handle.keyring).inspect_err(|error| {
+        let peer = self.authenticate_new_connection(&connection).inspect_err(|error| {
             self.manifest_requests.refuse_link(connection.clone(), error.to_string(), &self.handle, &self.workers);
         })?;
         anyhow::ensure!(peer != self.handle.id, "the peer presented this node's own certificate");
@@ -259,6 +259,22 @@ impl LinkManager {
             };
             self.neighbors.record_traffic(link.peer, totals, Instant::now());
         }
+    }
+
+    /// Also refuses a key that the manifest lacks while the listed one has a link. Two nodes that were enrolled with one
+    /// index would otherwise replace each other's link for ever. After `replace-key`, the refusal fetches the new page.
+    fn authenticate_new_connection(&self, connection: &Connection) -> Result<NodeId> {
+        let keyring = &self.handle.keyring;
+        let peer = authenticate_connection(connection, keyring)?;
+        let has_listed_key =
+            |connection| get_peer_certificate(connection).is_ok_and(|it| keyring.is_current_key(peer, &it));
+        let open_link = self.links.get(&peer).filter(|link| link.connection.close_reason().is_none());
+        anyhow::ensure!(
+            open_link.is_none_or(|link| !has_listed_key(&link.connection) || has_listed_key(connection)),
+            "node index {} already has a link, with the key that the manifest lists",
+            peer.0
+        );
+        Ok(peer)
     }
 
     /// Two nodes whose manifests disagree on addresses may dial each other at once. If each let the later connection

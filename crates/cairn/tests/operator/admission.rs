@@ -324,3 +324,28 @@ fn robot_without_an_address_whose_bundle_lists_no_present_peer_links_after_a_dis
     std::thread::sleep(Duration::from_secs(12));
     assert!(has_link(&workspace.request_json("rover", "status"), "south"), "rover has no link");
 }
+
+#[test]
+fn node_whose_key_the_manifest_lacks_does_not_replace_the_link_of_its_index() {
+    let workspace = Workspace::new();
+    let [[link, api], [_, stray_api], [_, rover_api]] = allocate_addresses();
+    workspace.run_command("fleet init");
+    workspace
+        .run_command(&format!("fleet add north --role station --storage-gb 0.1 --address {link} --api-listen {api}"));
+    let manifest_path = workspace.0.path().join("fleet/manifest.records");
+    let backup = fs::read(&manifest_path).unwrap();
+    workspace.run_command(&format!("fleet add stray --role robot --storage-gb 0.1 --api-listen {stray_api}"));
+    sign_plan(&workspace, &["stray,north"]);
+    fs::rename(workspace.0.path().join("fleet/bundles/stray"), workspace.0.path().join("stray")).unwrap();
+    // Bundles have hard links to the manifest.
+    fs::remove_file(&manifest_path).unwrap();
+    fs::write(&manifest_path, backup).unwrap();
+    // The second change gives the page of members a higher version than the one in the bundle of `stray`.
+    workspace.run_command(&format!("fleet add rover --role robot --storage-gb 0.1 --api-listen {rover_api}"));
+    enrol_node(&workspace, "south", "station");
+    let _nodes = ["north", "rover"].map(|name| workspace.install_bundle(name));
+    workspace.wait_until("rover", "status", |status| has_link(status, "north"));
+    let _stray = workspace.start_node("stray");
+    workspace.wait_until("stray", "status", |status| status["warnings"].to_string().contains("already has a link"));
+    assert!(has_link(&workspace.request_json("rover", "status"), "north"));
+}
