@@ -6,7 +6,7 @@
 
 **Cause.** The check assumed that a migration rewrites every page. Those since 0.3.0 write only new tables, single rows and the blocks of headers.
 
-**Fix.** For an index of 0.3.0, it asks for 0.24 MB and three pages per block of 64 headers.
+**Fix.** For an index of 0.3.0, the check and the eviction at a start count on 0.24 MB and three pages per block of 64 headers.
 
 **Failed attempt.** Twice the size of the tables of headers still refused that robot.
 

@@ -86,7 +86,8 @@ pub fn make_room_for_start(config: &StoreConfig, records: &Records, file: &Index
     let locations = list_cached_records(&connection, config)?;
     let mut min_bytes = 0;
     if needs_upgrade(&connection, config)? {
-        min_bytes = estimate_required_bytes(&connection)?.saturating_sub(measure_available_bytes(&config.directory));
+        min_bytes =
+            estimate_required_bytes(&connection, config)?.saturating_sub(measure_available_bytes(&config.directory));
     }
     Ok(sum_payload_bytes(&locations) >= min_bytes
         && free_records(&config.directory, records, &locations, min_bytes.max(log_bytes + START_BYTES))? > 0)

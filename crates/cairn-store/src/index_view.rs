@@ -25,7 +25,7 @@ use crate::index::row::visit_rows;
 use crate::index::{INDEX_FILE, LOG_FILE, SHARED_MEMORY_FILE};
 use crate::packs::{ArchiveState, read_archive_state};
 use crate::record::Records;
-use crate::upgrade::{list_evictable_records, measure_available_bytes, measure_required_bytes, sum_payload_bytes};
+use crate::upgrade::{estimate_required_bytes, list_evictable_records, measure_available_bytes, sum_payload_bytes};
 
 const LOG_HEADER_BYTES: usize = 32;
 /// The lowest bit gives the byte order of the checksums.
@@ -109,7 +109,7 @@ impl IndexView {
         }
         let directory = &config.directory;
         Ok(Some(MigrationSpace {
-            required_bytes: measure_required_bytes(&self.connection, config)?,
+            required_bytes: estimate_required_bytes(&self.connection, config)?,
             available_bytes: measure_available_bytes(directory).saturating_add(measure_reserved_bytes(directory)),
             cache_bytes: sum_payload_bytes(&list_evictable_records(&self.connection, config)?),
         }))

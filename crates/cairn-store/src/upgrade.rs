@@ -40,15 +40,10 @@ pub fn read_index_bytes(connection: &Connection) -> Result<u64> {
     Ok(u64::from(page_count) * PAGE_BYTES as u64)
 }
 
-/// Returns an upper bound of the free space that a migration needs: it may rewrite every page, and add as many.
-pub fn estimate_required_bytes(connection: &Connection) -> Result<u64> {
-    Ok(2 * read_index_bytes(connection)? + NEW_TABLE_BYTES)
-}
-
-/// As [`estimate_required_bytes`], but lower for an index of release 0.3.0. There, each block that has a header may change:
-/// that takes its page and a new one in the log, and the new one in the index.
-pub fn measure_required_bytes(connection: &Connection, config: &StoreConfig) -> Result<u64> {
-    let max_bytes = estimate_required_bytes(connection)?;
+/// Returns an upper bound of the free space that a migration needs: it may rewrite every page, and add as many. From release
+/// 0.3.0 on, only the blocks that have headers may change. Each takes its page and a new one in the log, and that in the index.
+pub fn estimate_required_bytes(connection: &Connection, config: &StoreConfig) -> Result<u64> {
+    let max_bytes = 2 * read_index_bytes(connection)? + NEW_TABLE_BYTES;
     if !needs_only_small_migrations(connection, config)? {
         return Ok(max_bytes);
     }
@@ -96,7 +91,7 @@ pub fn upgrade_index(
         "PRAGMA synchronous = FULL; PRAGMA temp_store = MEMORY; PRAGMA cache_size = -{cache_kib};
          PRAGMA wal_checkpoint(TRUNCATE);"
     ))?;
-    let required_bytes = estimate_required_bytes(&connection)?;
+    let required_bytes = estimate_required_bytes(&connection, config)?;
     let available_bytes = measure_available_bytes(&config.directory);
     let has_evicted = may_evict
         && available_bytes < required_bytes

@@ -267,7 +267,8 @@ fn mount_nearly_full_disk(bundle: PathBuf, free_bytes: u64) -> Option<(SmallDisk
 
 #[test]
 fn the_check_asks_a_robot_of_the_previous_release_only_for_the_space_that_its_start_needs() {
-    for (free_bytes, is_enough) in [(0, false), (400_000, true)] {
+    // With 200,000 bytes, the start must also evict the cache.
+    for (free_bytes, is_enough) in [(0, false), (200_000, true), (400_000, true)] {
         let directory = tempfile::tempdir().unwrap();
         let bundle = copy_bundle("4119570", "robot", directory.path());
         let Some((disk, _)) = mount_nearly_full_disk(bundle, free_bytes) else { return };
