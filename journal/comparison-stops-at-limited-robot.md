@@ -16,4 +16,4 @@ This concerns a configured budget. Applying it to one that a client has set [sto
 **Cost.** Receipts take up to half of a short pass while a station waits. If it waits for a station that is down, that ends once 1,024 observations wait for that station.
 
 **Tests.** `restarted_station_compares_through_a_robot_with_a_download_budget`, `restarted_station_compares_through_passes_of_which_the_receipts_exceed_a_hundredth` and
-`robot_spends_its_download_budget_only_on_awaited_receipts_that_fit`, in `cairn-core/src/tests/combined_faults/restored_stations.rs`.
+`robot_spends_over_a_hundredth_of_its_download_budget_only_on_awaited_receipts_that_fit`, in `cairn-core/src/tests/combined_faults/restored_stations.rs`.
