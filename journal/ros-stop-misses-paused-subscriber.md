@@ -6,7 +6,8 @@ Found by the tester of the clients, a model, on real processes. A subscriber tha
 
 **Fix.** A delivery counts only if the subscribers are still there. Otherwise a stop leaves the watchdog running, which publishes again when they return.
 
-**Test.** `test_the_mask_closes_for_a_subscriber_that_is_paused_through_a_stop` in tests/test_ros.py.
+**Test.** `test_the_watchdog_waits_for_a_subscriber_that_is_paused_through_a_stop` in tests/test_ros.py. A first version resumed the subscriber, but Fast DDS once deadlocked in it,
+between its announcement timer and the message that the bridge had left. In a separate script, subscribers got the closed mask after pauses of 8, 25 and 40 s.
 
 **Cost and limits.** If a subscriber dies or leaves just as the bridge stops, the watchdog stays for a minute, and a service manager may wait for it. A subscriber that is silent for longer,
 or that the middleware had dropped before the stop, keeps its mask; only the stale diagnostics show that.

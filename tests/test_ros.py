@@ -3,6 +3,7 @@
 import json
 import math
 import os
+import select
 import signal
 import subprocess
 import time
@@ -381,15 +382,28 @@ def test_the_mask_closes_for_a_subscriber_that_the_watchdog_discovers_late(start
     robot.wait_for_costs({(-150, 150): 100})
 
 
-def test_the_mask_closes_for_a_subscriber_that_is_paused_through_a_stop(start_robot: Callable[..., Robot]) -> None:
+def test_the_watchdog_waits_for_a_subscriber_that_is_paused_through_a_stop(start_robot: Callable[..., Robot]) -> None:
+    """That subscriber never resumes, because Fast DDS can deadlock if a participant has left during its pause."""
     robot = start_robot("rover")
     robot.send_request(fix=[DATUM_LAT, DATUM_LON])
     robot.wait_for_costs({(-150, 150): 0})
-    with pause_process(robot.peer.pid):
+    watchdog_pid = find_watchdog_pid(robot)
+    assert watchdog_pid
+    command = [str(ROS_PYTHON), str(REPOSITORY / "tests/ros_peer.py"), "--ros-args", "-r", "gps/fix:=unused"]
+    with ExitStack() as stack:
+        peer = subprocess.Popen(command, env=ENVIRONMENT, text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        stack.callback(stack.enter_context(peer).kill)
+        Robot(robot.bridge, peer).wait_for_costs({(-150, 150): 0})
+        watchdog_descriptor = os.pidfd_open(watchdog_pid)
+        stack.callback(os.close, watchdog_descriptor)
+        # The watchdog discovers the second subscriber meanwhile.
+        time.sleep(2)
+        peer.send_signal(signal.SIGSTOP)
         robot.bridge.terminate()
         # The middleware drops a silent subscriber after 20 s.
-        time.sleep(25)
-    robot.wait_for_costs({(-150, 150): 100})
+        assert not select.select([watchdog_descriptor], [], [], 25)[0], "the watchdog has ended"
+        stack.callback(signal.pidfd_send_signal, watchdog_descriptor, signal.SIGKILL)
+        robot.wait_for_costs({(900_000, -900_000): 100})
 
 
 def test_the_watchdog_repeats_its_mask_during_a_hang(start_robot: Callable[..., Robot]) -> None:
