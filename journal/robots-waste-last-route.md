@@ -38,22 +38,34 @@ after a long outage it broke promise 4, and the saved share fell from 0.82 to 0.
   25 observations, 2.8 MB, are destroyed on robot-3 after contacts that could carry 13 MB.
 - The argument from missing news shows that no node broke the checker's rule. It does not show that no policy keeps more, since the choice of what to evict and send decides that.
 
-**Who could have known.** A model then classified every loss of both runs at 7807978, with an upper bound on each node's knowledge: the news of a wipe spreads over every contact of two running nodes, at once and without a limit on volume.
-A holder *could know* if, while it had its copy, that news could leave it with fewer than two stations' copies. A *route* is any chain of later contacts, of any volume, from its copy to a station's disk that is not wiped afterwards.
+**Who could have known.** `tools/losses/classify_losses.py` [classifies](../docs/testing.md#lost-observations) every loss from the scenario's files and the run's record of copies. A model wrote it.
+These are both runs at their own seeds, after [one more fix](upload-evicts-copy-of-two-stations.md). Any change of the core moves the counts by a few.
 
 | Lost observations | 109483 | 5000369 |
 | --- | --- | --- |
-| No holder could know; the last copy was destroyed at a station | 6 | 20 |
-| No holder could know; it was destroyed on a robot or satellite | 38 | 0 |
-| No holder could know; it was evicted | 4 | 9 |
-| A holder could know, and had no route | 17 | 0 |
-| A holder could know, and had a route | 0 | **2** |
-| Total | 65, 21.5 MB | 31, 30.7 MB |
+| Not warned; the last copy was destroyed at a station | 4 | 13 |
+| Not warned; it was destroyed on a robot or satellite | 40 | 0 |
+| Not warned; it was evicted | 5 | 7 |
+| Restored to a station after a warning, and then lost without another | 1 | 7 |
+| Warned without a route | 10 | 0 |
+| Warned with a route | 0 | **1** |
+| Total | 60, 22.1 MB | 28, 29.3 MB |
+
+At 7807978, an earlier count by another model found no warning for 77 of 96. Here it is 69 of 88, and 8 more had none after their last write at a station.
+
+- Only the 10 without a route are shown to be beyond any node's reach once it knew.
+- For the 77 others without a final warning, each holder saw what it would see if the stations whose wipes it had not heard of were merely down, and two stations still held the observation.
+  It broke no rule by evicting or withholding that copy. Another order of eviction or relaying could have kept some, at the expense of others; 14 of them were evicted last.
+- The class of the 8 restored ones does not show that no second station could have been reached too.
+- The one that is left, of 1.5 MB, stayed on robot-3 while its passes offered 13.7 MB before overheads. They carried 11.8 MB of custody and 0.07 MB of spare copies; 0.4 MB went [twice](overlapping-passes-repeat-last-copies.md).
+  The script does not divide the other 1.9 MB into overheads, lost packets and idle time.
+
+The rest of this section describes the runs at 7807978.
 
 Robot-3 of 109483 is wiped at 6,149 s, and the news of the last two holders' wipes cannot reach it before 7,291 s. It spent its contacts on captures that no station had, and on the oldest relays.
 Robot-0 heard at 4,623 s, and sent its copies at risk to a satellite and a robot that were both wiped before they met a station.
 
-The two of 5000369 were held back by robot-3, which heard at 6,622 s. Its two remaining passes could carry 13.7 MB, and after the first it had 14.3 MB at risk and 6.4 MB of other custody.
+Two observations of 5000369 were held back by robot-3, which heard at 6,622 s. Its two remaining passes could carry 13.7 MB, and after the first it had 14.3 MB at risk and 6.4 MB of other custody.
 Both copies had a valid receipt of a station whose wipe was not yet known, and exceeded the half of the store that such copies may take in custody. So they waited behind its first uploads.
 Three changes to that decision, and one for the copies destroyed at a station, saved nothing in total. None was kept. The rows are sums over run seeds 1 to 8, each with the [attempt](eviction-precedes-announced-loss.md) that delayed first offers:
 
