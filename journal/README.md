@@ -308,6 +308,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [Receipts counted while an upload hung](outage-during-an-upload.md)
 - [The end of an outage signed for a pack that was gone](outage-end-signs-for-missing-pack.md)
 - [An interrupted upload was not sent on the pass that was still open](overlapping-pass-drops-upload.md)
+- [Overlapping passes carry the same last copies while others wait (open)](overlapping-passes-repeat-last-copies.md)
 - [Links in the bundle brought another fleet's observations into an archive](pack-links-import-other-fleet.md)
 - [Links in the bundle kept the space of a moved archive](pack-links-keep-moved-archive.md)
 - [A pack that returned with one bad byte was never read again](pack-returns-altered.md)
@@ -466,6 +467,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A peer whose writes failed kept every put from all other links](unwritable-peer-blocks-uploads.md)
 - [A station that could not write a payload presented its archive as whole](unwritten-payload-is-not-missing.md)
 - [An upload delayed the first download of a slow pass](upload-buries-first-reply.md)
+- [An upload evicted a copy that two stations held, and spared those that three held](upload-evicts-copy-of-two-stations.md)
 - [Uploads evicted needed copies for which a satellite had room](uploads-evict-small-needed-copies.md)
 - [A full station or a degraded link kept satellites from relaying](useless-link-blocks-relaying.md)
 - [A robot whose only satellite could not deliver never handed anything over](useless-satellite-prevents-handover.md)
