@@ -56,11 +56,11 @@ fn is_same_demand(left: &Intent, right: &Intent) -> bool {
 }
 
 impl EvictedPayloads {
-    /// Returns `None` unless the robot is full. A sender counts declined payloads as held, and may then send nothing else,
-    /// so declining them beside free space would leave a pass idle.
+    /// Returns `None` unless the robot is full, or has free space only until its next captures.
     pub fn get_declined(&self, inventory: &Inventory) -> Option<&AliasSet> {
-        let is_full =
-            inventory.held_bytes() > inventory.capacity_bytes() / 10 * 9 || self.lacks_space_for_largest(inventory);
+        let is_full = inventory.held_bytes() > inventory.capacity_bytes() / 10 * 9
+            || self.lacks_space_for_largest(inventory)
+            || self.displaced_score.is_some();
         is_full.then_some(&self.aliases)
     }
 

@@ -102,22 +102,10 @@ fn count_repeats(is_queried: bool) -> Vec<usize> {
     (0..6).map(count_cycle).collect()
 }
 
-#[test]
-fn robot_downloads_nothing_that_its_next_captures_would_evict_again() {
-    assert_eq!(count_repeats(false), [0; 6]);
-}
-
 /// After a query, a put frees a quarter of this store for the next ones.
 #[test]
-fn robot_with_over_a_tenth_free_takes_evicted_payloads_until_it_is_full() {
-    let counts = count_repeats(true);
-    assert!(counts[0] > 0 && counts.iter().all(|count| *count <= DOWNLOAD_COUNT as usize / 4), "{counts:?}");
-}
-
-#[test]
-#[should_panic(expected = "the robot repeats downloads")]
-fn small_queried_robot_downloads_nothing_that_its_next_captures_would_evict_again() {
-    assert_eq!(count_repeats(true), [0; 6], "the robot repeats downloads");
+fn robot_downloads_nothing_that_its_next_captures_would_evict_again() {
+    assert_eq!([false, true].map(count_repeats), [[0; 6]; 2]);
 }
 
 #[test]
