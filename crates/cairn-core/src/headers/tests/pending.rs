@@ -147,6 +147,28 @@ fn a_station_gets_an_old_pending_header_over_any_path_and_claims_no_history_ther
 }
 
 #[test]
+#[should_panic(expected = "the declined hole leaves no gap")]
+fn a_station_claims_no_history_where_its_full_table_declines_a_pending_header_of_another() {
+    let mut fleet = TestFleet::new();
+    fleet.set_capacity(SECOND_STATION, 2000);
+    let hole = send_holes(&mut fleet, 3, 1)[0];
+    fleet.start_stream(SCOUT);
+    for _ in 0..5000 {
+        let alias = fleet.create_capture(SCOUT, HOLE, 1, 0);
+        fleet.store_payload(STATION, alias, PayloadSource::Upload);
+        fleet.get_node(SECOND_STATION).payloads.insert(alias);
+    }
+    fleet.run_seconds(20);
+    fleet.run_pass(STATION, SECOND_STATION, 60);
+    assert!(!fleet.has_header(SECOND_STATION, hole));
+    for (author, reader) in [(SECOND_STATION, STATION), (STATION, SECOND_STATION)] {
+        fleet.share_pending_list(author, reader);
+        fleet.run_seconds(5);
+    }
+    assert!(has_gap(&fleet, SECOND_STATION, 3), "the declined hole leaves no gap");
+}
+
+#[test]
 fn a_list_of_payloads_that_the_reader_holds_leaves_no_gap_and_is_not_published_again() {
     let mut fleet = TestFleet::new();
     let hole = age_pending_hole(&mut fleet);
