@@ -217,6 +217,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A full robot downloaded the same large payloads in every pass](full-robot-repeats-large-downloads.md)
 - [A full satellite refused or evicted the payloads that an intent names](full-satellite-delays-named-payloads.md)
 - [Some observations never reach a station while another stays full](full-station-starves-relays.md)
+- [A station with a full table claims a history without a hazard that it has declined (open)](full-station-declines-pending-hazard.md)
 - [A station with a full table claimed a history that it had deleted](full-station-table-hides-pending-hazard.md)
 - [A full table stored headers that its next write deleted](full-table-flips-headers.md)
 - [A correction that is dated in the future hid a hazard](future-correction-hides-hazard.md)
