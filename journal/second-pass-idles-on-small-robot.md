@@ -1,4 +1,4 @@
-# The second of two overlapping passes idled on a small robot
+# The second of two overlapping passes idles on a small robot (partly fixed)
 
 Found by a developer, a model, in the simulator, when 3,000 scenarios were compared before and after [the change of repeated downloads](captures-evict-intents-payloads.md). Scenario 9402327 kept promise 4 before it.
 
@@ -7,8 +7,14 @@ Found by a developer, a model, in the simulator, when 3,000 scenarios were compa
 **Cause.** After two stations' losses, a robot's grants may take only half of its space. The first link had a grant of 11 MB that its pass could not finish, so the robot refused every offer of the second, beside 1.9 MB of free space.
 A robot already cancelled another link's stalled download for a first payload, but only for lack of space, and not for that limit.
 
-**Fix.** It also does so at that limit, and takes the largest of the latest grants. It cancels nothing for a payload that it would decline.
+**Fix.** At that limit it cancels the largest download, if that has had no grant for 6 s. It cancels nothing for a payload that it would decline.
 
 **Cost.** The cancelled download, which had waited for 6 s or more, does not arrive in that pass.
 
-**Test.** `first_delivery_of_a_link_takes_the_share_of_another_links_stalled_grant_after_two_losses`, in `cairn-core/src/tests/eviction/last_copies.rs`.
+**A failed attempt.** Cancelling the latest stalled grant took small downloads one by one, while a large one in progress kept the limit exceeded.
+
+**What remains.** A large download that is in progress is not cancelled, because the robot would lose its ranges at every overlap. At 1 of 21 run seeds, the second pass so waits for 25 s.
+Granting each link one payload beyond the limit would take the space of captures, and was not tried.
+
+**Tests.** `second_of_two_overlapping_passes_starts_in_time_on_a_small_robot` is expected to fail. The fix has `limit_on_downloads_cancels_only_the_largest_grant_and_only_once_it_has_stalled`, and
+`first_delivery_of_a_link_takes_the_share_of_another_links_stalled_grant_after_two_losses`, in `cairn-core/src/tests/eviction/last_copies.rs`.

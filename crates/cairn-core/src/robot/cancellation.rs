@@ -54,17 +54,21 @@ pub fn cancel_stalled_download(services: &mut Services, peer: NodeId, offer: &Of
     let Some(size_bytes) = sizes.min() else { return };
     let shortfall_bytes = inventory.get_shortfall_bytes(get_allocated_bytes(size_bytes));
     let evictable_bytes = eviction.get_evictable_bytes(TransferClass::Delivery, context.now);
-    if limits.reservable_bytes != Some(0) && evictable_bytes.is_none_or(|bytes| shortfall_bytes <= bytes) {
-        return;
-    }
-    let is_stalled = |(granted_at, alias): &(Timestamp, Alias)| {
-        has_elapsed(context.now, *granted_at, STALLED_GRANT_MS) && !inventory.custody().contains(*alias)
+    let downloads = inventory.list_downloads().into_iter().filter(|(_, alias)| !inventory.custody().contains(*alias));
+    let is_stalled = |(granted_at, _): &(Timestamp, Alias)| has_elapsed(context.now, *granted_at, STALLED_GRANT_MS);
+    let cancelled = if limits.reservable_bytes == Some(0) {
+        // The last grant may have exceeded the limit by its whole size, so cancelling a smaller one may gain nothing.
+        let get_size_bytes = |alias| match inventory.get_item(alias) {
+            Some(item) => get_allocated_bytes(item.size_bytes),
+            None => inventory.get_reservation(alias).map_or(0, |reservation| reservation.allocated_bytes),
+        };
+        downloads.max_by_key(|download| (get_size_bytes(download.1), *download)).filter(is_stalled)
+    } else if evictable_bytes.is_some_and(|bytes| shortfall_bytes > bytes) {
+        downloads.filter(is_stalled).max()
+    } else {
+        None
     };
-    // Only the last grant of an offer exceeds `reservable_bytes`, so the largest one frees enough.
-    let get_rank = |(granted_at, alias): &(Timestamp, Alias)| {
-        (*granted_at, inventory.get_reservation(*alias).map(|reservation| reservation.allocated_bytes), *alias)
-    };
-    if let Some((_, alias)) = inventory.list_downloads().into_iter().filter(is_stalled).max_by_key(get_rank) {
+    if let Some((_, alias)) = cancelled {
         services.cancel_download(alias);
     }
 }

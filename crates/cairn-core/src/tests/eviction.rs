@@ -363,6 +363,28 @@ fn first_delivery_of_a_link_takes_the_space_of_another_links_stalled_grant() {
     }
 }
 
+/// After two losses, grants end at half of the store. A large one has exceeded that by more than any small one frees.
+#[test]
+fn limit_on_downloads_cancels_only_the_largest_grant_and_only_once_it_has_stalled() {
+    let mut robot = configure_small_node(Harness::new(SECOND_ROBOT).config, SATELLITE);
+    for (version, revoked) in [(1, &[][..]), (2, &[1])] {
+        for station in [STATION, SECOND_STATION] {
+            robot.pass_record(SATELLITE, &sign_incarnations(station, version, &[version], revoked));
+        }
+    }
+    robot.advance_clock(1000);
+    (0..5).for_each(|sequence| _ = offer_item(&mut robot, SATELLITE, sequence, TransferClass::Delivery));
+    robot.advance_clock(8000);
+    let large = OfferEntry::new(create_alias(5), 9 * SIZE_BYTES, &(0..CHUNK_BYTES), TransferClass::Delivery);
+    assert_eq!(pass_offer(&mut robot, SATELLITE, large).statuses().next(), Some(OfferStatus::Granted));
+    robot.open_link(STATION);
+    for (delay_ms, expected) in [(3000, (OfferStatus::NoSpace, 0)), (5000, (OfferStatus::Granted, 1))] {
+        robot.advance_clock(delay_ms);
+        let status = offer_item(&mut robot, STATION, 20, TransferClass::Delivery);
+        assert_eq!((status, robot.node.get_status().counters.evicted_partial_count), expected, "{delay_ms}");
+    }
+}
+
 #[test]
 fn put_cancels_as_few_downloads_as_it_needs_and_none_if_it_cannot_fit() {
     for (item_count, expected_cancelled_count, expected_refused_count) in [(1, 1, 0), (3, 3, 0), (30, 0, 1)] {
