@@ -16,5 +16,5 @@ A robot already cancelled another link's stalled download for a first payload, b
 **What remains.** A large download that is in progress is not cancelled, because the robot would lose its ranges at every overlap. At 1 of 21 run seeds, the second pass so waits for 25 s.
 Granting each link one payload beyond the limit would take the space of captures, and was not tried.
 
-**Tests.** `second_of_two_overlapping_passes_starts_in_time_on_a_small_robot` is expected to fail. The fix has `limit_on_downloads_cancels_only_the_largest_grant_and_only_once_it_has_stalled`, and
+**Tests.** `second_pass_gets_a_payload_within_20_seconds_beside_a_large_download_after_two_losses` is expected to fail. The fix has `limit_on_downloads_cancels_only_the_largest_grant_and_only_once_it_has_stalled`, and
 `first_delivery_of_a_link_takes_the_share_of_another_links_stalled_grant_after_two_losses`, in `cairn-core/src/tests/eviction/last_copies.rs`.

@@ -363,9 +363,15 @@ fn first_delivery_of_a_link_takes_the_space_of_another_links_stalled_grant() {
     }
 }
 
-/// After two losses, grants end at half of the store. A large one has exceeded that by more than any small one frees.
-#[test]
-fn limit_on_downloads_cancels_only_the_largest_grant_and_only_once_it_has_stalled() {
+fn offer_large_chunk(robot: &mut Harness, index: u32) {
+    let range = index * CHUNK_BYTES..(index + 1) * CHUNK_BYTES;
+    let entry = OfferEntry::new(create_alias(5), 9 * SIZE_BYTES, &range, TransferClass::Delivery);
+    assert_eq!(pass_offer(robot, SATELLITE, entry).statuses().next(), Some(OfferStatus::Granted));
+}
+
+/// After two losses, grants end at half of the store. A large one from [`SATELLITE`] has just exceeded that by more than any
+/// small one frees. A link to [`STATION`] opens.
+fn create_robot_at_download_limit() -> Harness {
     let mut robot = configure_small_node(Harness::new(SECOND_ROBOT).config, SATELLITE);
     for (version, revoked) in [(1, &[][..]), (2, &[1])] {
         for station in [STATION, SECOND_STATION] {
@@ -375,9 +381,27 @@ fn limit_on_downloads_cancels_only_the_largest_grant_and_only_once_it_has_stalle
     robot.advance_clock(1000);
     (0..5).for_each(|sequence| _ = offer_item(&mut robot, SATELLITE, sequence, TransferClass::Delivery));
     robot.advance_clock(8000);
-    let large = OfferEntry::new(create_alias(5), 9 * SIZE_BYTES, &(0..CHUNK_BYTES), TransferClass::Delivery);
-    assert_eq!(pass_offer(&mut robot, SATELLITE, large).statuses().next(), Some(OfferStatus::Granted));
+    offer_large_chunk(&mut robot, 0);
     robot.open_link(STATION);
+    robot
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the second pass starts late")]
+fn second_pass_gets_a_payload_within_20_seconds_beside_a_large_download_after_two_losses() {
+    let mut robot = create_robot_at_download_limit();
+    let is_granted = (1..=4).any(|index| {
+        robot.advance_clock(5000);
+        offer_large_chunk(&mut robot, index);
+        offer_item(&mut robot, STATION, 20, TransferClass::Delivery) == OfferStatus::Granted
+    });
+    assert!(is_granted, "the second pass starts late");
+}
+
+#[test]
+fn limit_on_downloads_cancels_only_the_largest_grant_and_only_once_it_has_stalled() {
+    let mut robot = create_robot_at_download_limit();
     for (delay_ms, expected) in [(3000, (OfferStatus::NoSpace, 0)), (5000, (OfferStatus::Granted, 1))] {
         robot.advance_clock(delay_ms);
         let status = offer_item(&mut robot, STATION, 20, TransferClass::Delivery);
