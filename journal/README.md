@@ -216,8 +216,8 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A full robot of 0.1.0 did not upgrade by itself](full-robot-of-first-release-cannot-upgrade.md)
 - [A full robot downloaded the same large payloads in every pass](full-robot-repeats-large-downloads.md)
 - [A full satellite refused or evicted the payloads that an intent names](full-satellite-delays-named-payloads.md)
-- [Some observations never reach a station while another stays full](full-station-starves-relays.md)
 - [A station with a full table claims a history without a hazard that it has declined (open)](full-station-declines-pending-hazard.md)
+- [Some observations never reach a station while another stays full](full-station-starves-relays.md)
 - [A station with a full table claimed a history that it had deleted](full-station-table-hides-pending-hazard.md)
 - [A full table stored headers that its next write deleted](full-table-flips-headers.md)
 - [A correction that is dated in the future hid a hazard](future-correction-hides-hazard.md)
@@ -411,7 +411,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A scan of another kind hid a terrain scan](scan-hidden-by-other-kind.md)
 - [A robot that ran two hours a day was not scrubbed weekly](scrub-follows-uptime.md)
 - [A second loss of a repaired payload was not announced](second-loss-is-not-announced.md)
-- [The second of two overlapping passes idled on a small robot](second-pass-idles-on-small-robot.md)
+- [The second of two overlapping passes idles on a small robot (partly fixed)](second-pass-idles-on-small-robot.md)
 - [A claim kept a shared clock lead after the clocks were corrected](shared-clock-lead-postdates-claim.md)
 - [Two nodes with one index replaced each other's link](shared-index-replaces-links.md)
 - [A silent or slow archive](silent-archive.md)
