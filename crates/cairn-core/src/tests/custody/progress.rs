@@ -287,3 +287,27 @@ fn range_that_a_satellite_only_confirms_again_goes_to_the_next_unless_it_complet
         assert_eq!(offsets.first().copied(), expected_offset, "has_rest {has_rest}");
     }
 }
+
+/// The probe is queued when the link opens, and counts as newly lapsed at the `Hello`, after its first ranges were offered.
+#[test]
+fn lapse_keeps_the_unoffered_ranges_of_an_upload_in_progress() {
+    let size_bytes = 60_000_000;
+    let item = Arc::new(Sample::new(0, size_bytes).envelope.to_item(&create_fleet()));
+    let whole = OfferEntry::new(item.alias, size_bytes, &(0..size_bytes), Archive);
+    let mut robot = Harness::new(ROBOT);
+    let (range, class) = (whole.range(), StorageClass::Custody);
+    robot.pass_event(Event::Stored { item, range, is_complete: true, class, sender: None });
+    robot.open_link(SATELLITE);
+    robot.pass_message(SATELLITE, Message::Acknowledge(Offer { entries: vec![whole], ..Offer::default() }));
+    robot.reopen_link(SATELLITE, 10 * CYCLE_MS);
+    robot.pass_message(SATELLITE, Message::Hello(Hello::default()));
+    let mut offered_bytes = Vec::new();
+    while let Some(index) = robot.sent.iter().position(|message| matches!(message, Message::Offer(_))) {
+        let Message::Offer(offer) = robot.sent.remove(index) else { unreachable!() };
+        offered_bytes.push(offer.entries.iter().map(|entry| entry.range().len() as u32).sum::<u32>());
+        let statuses = vec![OfferStatus::Held.into(); offer.entries.len()];
+        robot.pass_message(SATELLITE, Message::Reply(Reply { statuses, ..Reply::default() }));
+    }
+    assert!(offered_bytes[0] < size_bytes);
+    assert_eq!(offered_bytes.iter().sum::<u32>(), size_bytes);
+}
