@@ -1,12 +1,15 @@
-# Some observations never reach a station while another stays full
+# Some observations never reached a station while another stayed full
 
-**Open.** Found by the fault search, in the simulator: seed 420 of `--stressors permanent-faults,combined-faults`.
+**Found** by the fault search, in the simulator: seed 420 of `--stressors permanent-faults,combined-faults`.
 
-**How it showed.** Four stations have no terrestrial links, and the satellites hold 17 to 33 MB. One station's disk is full for good. At each of four run seeds, five or six of 240 saved observations miss their deadline at a healthy station, and at least one has not arrived 60 cycles later.
-Without that fault, all are everywhere within 17 minutes of their save. Rule B does not report it, because it counts the copies for the full station as needed. The search's convergence rule does.
+**How it showed.** Four stations have no terrestrial links, and the satellites hold 17 to 33 MB. One station's disk is full for good. At each of four run seeds, five or six of 240 saved observations missed their deadline at a healthy station, and at least one had not arrived 60 cycles later.
+Without that fault, all are everywhere within 17 minutes of their save. Rule B did not report it, because it counts the copies for the full station as needed. The search's convergence rule did.
 
-**Cause,** by reading only. A full station counts as running, so the others keep loading the satellites with all that it lacks. Those copies never leave, and outrank large observations that another station lacks.
+**Cause.** A full station counts as running, so the others keep loading the satellites with all that it lacks. Those copies never left, and outranked large observations that another station lacked.
 
-**Not tried.** Treating a station whose health record says that it is full as silent. After a passing shortage, that would delay its copies until its next record arrives, against promise 5.
+**Fix.** As for [a dead station](dead-station-starves-intents.md), a satellite protects a copy only for a station that can take it. The free space in the station's last health record decides that, for each copy, so no threshold defines "full".
+That alone left seed 7109666 failing: in each pass, the copies for the full station displaced a staged delivery within seconds. An offer of copies that no station can take therefore displaces only unreserved cache.
 
-**Test.** `small_satellites_relay_to_the_other_stations_while_one_stays_full`, which is expected to fail.
+**Cost.** After a passing shortage, a satellite protects that station's copies again only once its next health record has arrived. The other entry has the measurement.
+
+**Test.** `small_satellites_relay_to_the_other_stations_while_one_stays_full`, and the scenario 7109666-copies-for-a-full-station.

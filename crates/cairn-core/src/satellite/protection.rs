@@ -4,7 +4,10 @@ use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::message::{Offer, OfferEntry};
+use cairn_model::record::RecordKind;
+use cairn_model::storage::get_allocated_bytes;
 use cairn_model::transfer::TransferClass;
+use prost::Message as _;
 
 use crate::admission::eviction::{MIN_BATCHED_COUNT, Tier, Victim};
 use crate::admission::relay_rank::{RankScale, RelayRank, sort_by_excess};
@@ -14,6 +17,8 @@ use crate::durability::ledger::ReceiptLedger;
 use crate::inventory::Inventory;
 use crate::link::table::LinkTable;
 use crate::planner::score::get_reference_score;
+use crate::records::table::RecordTable;
+use crate::status::Health;
 use crate::timer::Timer;
 
 /// A satellite relays for this long after a relay request or an offer in the replication class, to the stations that it meets as soon.
@@ -33,6 +38,24 @@ fn collect_retired(context: &Context, ledger: &ReceiptLedger, inventory: &Invent
     let old =
         inventory.iter_items(&unreceipted).filter(|item| !context.is_within_cycles(item.captured_at, RELAY_CYCLES));
     old.map(|item| item.alias).collect()
+}
+
+/// Returns the size of the largest copy that `station` can take, by its last health record. The oldest needed copies rank
+/// highest, so those for a full or dead station would keep this satellite's space from all others for ever.
+fn get_station_free_bytes(context: &Context, records: &RecordTable, station: NodeId) -> u64 {
+    let get_health = |station| records.get_singleton(RecordKind::HEALTH, station);
+    let is_silent = |station| {
+        let heard_at = get_health(station).map_or(context.started_at, |health| health.received_at);
+        !context.is_within_cycles(heard_at, RELAY_CYCLES)
+    };
+    // If all stations are silent, the cause may be this satellite's own links or clock.
+    if is_silent(station) && !context.fleet().iter_role(Role::Station).all(is_silent) {
+        return 0;
+    }
+    let health = get_health(station).and_then(|health| Health::decode(health.record.body()).ok());
+    health.map_or(u64::MAX, |health| {
+        (health.capacity_bytes.saturating_add(health.cache_bytes.unwrap_or(0))).saturating_sub(health.used_bytes)
+    })
 }
 
 /// Removes the last members of [`Tier::Endangered`] from `ranked`, up to `max_bytes` of them.
@@ -57,8 +80,10 @@ struct Destination {
     station: NodeId,
     /// The time until the next contact. `None` if the station is not on this satellite's way.
     delay_ms: Option<i64>,
-    /// What it has receipted, or has been sent in the present pass.
+    /// What it has receipted, has been sent in the present pass, or cannot take.
     held: AliasSet,
+    /// See [`get_station_free_bytes`].
+    free_bytes: u64,
 }
 
 #[derive(Default)]
@@ -113,10 +138,11 @@ impl Protection {
         self.relay_needed_at.is_some_and(|time| context.is_within_cycles(time, RELAY_CYCLES))
     }
 
-    /// Finds the members of `cache` that a station on a relaying satellite's way lacks. The others need no protection.
+    /// Finds the members of `cache` that a station on a relaying satellite's way lacks, and can take. The others need no protection.
     pub fn review_cache(
         &mut self,
         context: &Context,
+        records: &RecordTable,
         ledger: &ReceiptLedger,
         inventory: &Inventory,
         links: &LinkTable,
@@ -137,6 +163,12 @@ impl Protection {
             let link = links.get(station);
             let delay_ms = link.map(|_| 0).or(contact.map(|contact| (contact.start_at - context.now).max(0)));
             let mut held = ledger.collect_receipted(|author| author == station);
+            let free_bytes = get_station_free_bytes(context, records, station);
+            if free_bytes < inventory.capacity_bytes() {
+                let oversized =
+                    inventory.iter_items(cache).filter(|item| get_allocated_bytes(item.size_bytes) > free_bytes);
+                held.extend(oversized.map(|item| item.alias));
+            }
             let is_on_way = contacts.is_empty() || delay_ms.is_some();
             let missing = if is_on_way { &mut self.undelivered } else { &mut self.unreplicated };
             missing.insert_all(&unsettled.difference(&held));
@@ -144,7 +176,7 @@ impl Protection {
                 held.insert_all(link.holdings());
             }
             let delay_ms = delay_ms.or(is_on_way.then_some(context.cycle_ms()));
-            self.destinations.push(Destination { station, delay_ms, held });
+            self.destinations.push(Destination { station, delay_ms, held, free_bytes });
         }
         self.destinations.sort_by_key(|destination| destination.delay_ms.unwrap_or(i64::MAX));
         let delivered = unsettled.difference(&self.undelivered);
@@ -154,8 +186,17 @@ impl Protection {
     /// Returns `None` if no station needed the payload of `entry` at the last review.
     pub fn rank_entry(&self, scale: RankScale, entry: &OfferEntry, sender: Option<NodeId>) -> Option<RelayRank> {
         // The sender holds the payload, even if its receipt has not arrived.
-        let mut others = self.iter_lacking(entry.alias()).filter(|destination| Some(destination.station) != sender);
+        let mut others = self.iter_lacking(entry.alias()).filter(|destination| {
+            Some(destination.station) != sender && get_allocated_bytes(entry.size_bytes) <= destination.free_bytes
+        });
         scale.rank_offered(others.next()?.delay_ms, entry)
+    }
+
+    /// Returns whether some stations lacked the payload of `entry` at the last review, and none of them can take it.
+    pub fn is_undeliverable(&self, entry: &OfferEntry, sender: Option<NodeId>) -> bool {
+        let others = self.iter_lacking(entry.alias()).filter(|destination| Some(destination.station) != sender);
+        let free_bytes = others.map(|destination| destination.free_bytes).max();
+        free_bytes.is_some_and(|free_bytes| get_allocated_bytes(entry.size_bytes) > free_bytes)
     }
 
     /// Returns the time until this satellite meets a station that lacked `alias` at the last review.

@@ -3,8 +3,8 @@
 use std::path::Path;
 
 use cairn_testbed::check::{OVERDUE_LOSS_RULE, RESIDUAL_DEADLINE_RULE};
-use cairn_testbed::scenario::{FaultKind, Scenario};
-use cairn_testbed::search::{Stressor, Trial, Violation, generate_trial};
+use cairn_testbed::scenario::Scenario;
+use cairn_testbed::search::{Trial, Violation};
 use cairn_testbed::simulator::{Simulation, SimulationOptions, simulate_scenario};
 use rayon::prelude::*;
 
@@ -35,26 +35,6 @@ fn observations_take_a_route_that_has_room_through_full_small_stores() {
 fn second_of_two_overlapping_passes_starts_in_time_on_a_small_robot() {
     let violation = find_violation("overlapping-passes", "first payload after 20 s");
     assert!(violation.is_none(), "the second pass starts late: {violation:?}");
-}
-
-#[test]
-#[should_panic(expected = "an intent is starved beside a dead station")]
-fn small_satellites_serve_intents_while_a_station_stays_dead() {
-    let violation = [244, 233, 316].into_iter().find_map(|seed| {
-        let trial = generate_trial(seed, &[Stressor::PermanentFaults, Stressor::CombinedFaults]);
-        trial.find_violations(None).into_iter().find(|violation| violation.rule.starts_with("intent starved"))
-    });
-    assert!(violation.is_none(), "an intent is starved beside a dead station: {violation:?}");
-}
-
-#[test]
-#[should_panic(expected = "a station lacks saved observations beside a full one")]
-fn small_satellites_relay_to_the_other_stations_while_one_stays_full() {
-    let mut trial = generate_trial(420, &[Stressor::PermanentFaults, Stressor::CombinedFaults]);
-    trial.scenario.faults.retain(|fault| matches!(fault.kind, FaultKind::DiskFull { .. }) && fault.end_s.is_none());
-    assert_eq!(trial.scenario.faults.len(), 1);
-    let violation = trial.find_violations(None).into_iter().find(|violation| violation.rule == "not at every station");
-    assert!(violation.is_none(), "a station lacks saved observations beside a full one: {violation:?}");
 }
 
 fn simulate_regression(name: &str, seed: u64) -> (Scenario, Simulation) {

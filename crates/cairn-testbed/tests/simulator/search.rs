@@ -5,7 +5,6 @@ use std::mem::discriminant;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use cairn_model::fleet::Role;
 use cairn_testbed::check::{REPLICATION_DEADLINE_RULE, RESIDUAL_DEADLINE_RULE, ROUTED_LOSS_RULE};
 use cairn_testbed::scenario::{FaultKind, Scenario};
 use cairn_testbed::search::{Stressor, Trial, Violation, generate_trial, search_faults};
@@ -33,25 +32,27 @@ fn forty_seeds_with_stressors_have_no_violation() {
     assert_eq!(search_seeds(0..40, &Vec::from_iter(stressors)), []);
 }
 
-/// `open_failures.rs` has the test of starved intents, which seeds 19 and 20 show.
 #[test]
-fn forty_seeds_with_endless_faults_have_no_violation_but_starved_intents() {
-    let mut violations = search_seeds(0..40, &ENDLESS_STRESSORS);
-    let has_dead_station_and_small_satellite = |seed| {
-        let scenario = generate_trial(seed, &ENDLESS_STRESSORS).scenario;
-        let has_permanent_fault = |station, kind| {
-            scenario.faults.iter().any(|fault| (fault.node, fault.kind, fault.end_s) == (station, kind, None))
-        };
-        let captured_bytes: u64 = scenario.observations.iter().map(|capture| u64::from(capture.size_bytes)).sum();
-        scenario.iter_role(Role::Station).any(|station| has_permanent_fault(station, FaultKind::Kill))
-            && scenario
-                .iter_role(Role::Satellite)
-                .any(|node| scenario.nodes[node.index()].storage_bytes < captured_bytes)
-    };
-    violations.retain(|violation| {
-        !(violation.rule.starts_with("intent starved") && has_dead_station_and_small_satellite(violation.seed))
+fn forty_seeds_with_endless_faults_have_no_violation() {
+    assert_eq!(search_seeds(0..40, &ENDLESS_STRESSORS), []);
+}
+
+#[test]
+fn small_satellites_serve_intents_while_a_station_stays_dead() {
+    let violation = [244, 233, 316].into_iter().find_map(|seed| {
+        let trial = generate_trial(seed, &[Stressor::PermanentFaults, Stressor::CombinedFaults]);
+        trial.find_violations(None).into_iter().find(|violation| violation.rule.starts_with("intent starved"))
     });
-    assert_eq!(violations, []);
+    assert!(violation.is_none(), "an intent is starved beside a dead station: {violation:?}");
+}
+
+#[test]
+fn small_satellites_relay_to_the_other_stations_while_one_stays_full() {
+    let mut trial = generate_trial(420, &[Stressor::PermanentFaults, Stressor::CombinedFaults]);
+    trial.scenario.faults.retain(|fault| matches!(fault.kind, FaultKind::DiskFull { .. }) && fault.end_s.is_none());
+    assert_eq!(trial.scenario.faults.len(), 1);
+    let violation = trial.find_violations(None).into_iter().find(|violation| violation.rule == "not at every station");
+    assert!(violation.is_none(), "a station lacks saved observations beside a full one: {violation:?}");
 }
 
 /// Each directory is named by the seed of its run. journal/fault-search.md says what each found.
