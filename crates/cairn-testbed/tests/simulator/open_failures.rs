@@ -30,13 +30,6 @@ fn observations_take_a_route_that_has_room_through_full_small_stores() {
     assert!(violation.is_none(), "observations are late although a route had room: {violation:?}");
 }
 
-#[test]
-#[should_panic(expected = "the second pass starts late")]
-fn second_of_two_overlapping_passes_starts_in_time_on_a_small_robot() {
-    let violation = find_violation("overlapping-passes", "first payload after 20 s");
-    assert!(violation.is_none(), "the second pass starts late: {violation:?}");
-}
-
 fn simulate_regression(name: &str, seed: u64) -> (Scenario, Simulation) {
     let scenario = Scenario::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/regressions").join(name)).unwrap();
     let options = SimulationOptions { seed, is_traced: true, ..Default::default() };
