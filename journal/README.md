@@ -173,7 +173,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [The dashboard rounded large integers in properties](dashboard-rounds-properties.md)
 - [Ground outside a searched view looked clear](dashboard-unsearched-ground-looks-clear.md)
 - [A station awaited a payload, and did not name its holder](dead-holder-is-not-named.md)
-- [Small satellites serve no intent while a station stays dead](dead-station-starves-intents.md)
+- [Small satellites served no intent while a station stayed dead](dead-station-starves-intents.md)
 - [A stop forgot `declare-lost`](declared-loss-is-forgotten.md)
 - [A table that had been full declined the older hazards of later intents](declined-headers-outlast-intent.md)
 - [A robot with free space declined all that a pass offered](declines-idle-pass.md)
@@ -217,7 +217,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A full robot downloaded the same large payloads in every pass](full-robot-repeats-large-downloads.md)
 - [A full satellite refused or evicted the payloads that an intent names](full-satellite-delays-named-payloads.md)
 - [A station with a full table claims a history without a hazard that it has declined (open)](full-station-declines-pending-hazard.md)
-- [Some observations never reach a station while another stays full](full-station-starves-relays.md)
+- [Some observations never reached a station while another stayed full](full-station-starves-relays.md)
 - [A station with a full table claimed a history that it had deleted](full-station-table-hides-pending-hazard.md)
 - [A full table stored headers that its next write deleted](full-table-flips-headers.md)
 - [A correction that is dated in the future hid a hazard](future-correction-hides-hazard.md)
@@ -253,6 +253,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [An upgrade that evicted cache and was killed listed payloads that were gone](killed-upgrade-lists-evicted-payloads.md)
 - [An upgrade that was killed in its first sync never started again](killed-upgrade-never-starts.md)
 - [`known` valued withdrawn scans, and missed those in a narrow polygon](known-contradicts-scans.md)
+- [An upload stopped after its first ranges, in every pass](lapse-drops-unoffered-ranges.md)
 - [A large table with CR line ends was refused as an unclosed quote](large-cr-table-is-refused.md)
 - [Large numbers in `properties` came back rounded](large-property-is-rounded.md)
 - [The last copy was evicted or not sent](last-copies.md)
