@@ -5,7 +5,7 @@ Its map kept the old ground's entries, and lacked the new ground's.
 
 **Cause.** A cursor covered only the manifest's areas and kinds. The node compared the new ground's earlier answer, which the client never had, with its present one.
 
-**Fix.** A cursor has a hash of the request's ground and kinds, and another hash gets the whole answer. It leaves out a route's times, `since` and `select`: a client that computes a time anew for each watch would never wait.
+**Fix.** A cursor has a hash of the request's ground and kinds, and another hash gets the whole answer. It leaves out a route's times, and [`since`](watch-ignores-changed-since.md): a client that computes a time anew for each watch would never wait.
 
 **Test.** `a_watch_of_other_ground_or_kinds_than_its_cursor_gets_the_whole_answer` in crates/cairn/tests/api/watches.rs.
 

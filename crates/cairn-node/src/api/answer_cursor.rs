@@ -2,13 +2,13 @@
 //!
 //! Those are the time, the payloads that were being evicted, and the *rules*: the manifest's kinds, retractions and areas.
 //! A cursor names the last two by version numbers, of which the node remembers the recent ones. It also has a hash of the
-//! request's ground and kinds.
+//! request's ground, kinds and selection, and its `since`.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::{Arc, Weak};
 
-use cairn_client::Route;
+use cairn_client::{Route, Select};
 use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
 use cairn_model::fleet::{Area, Fleet};
@@ -25,6 +25,8 @@ use super::problem::ApiResult;
 const MAX_RULES_COUNT: usize = 8;
 /// The same for the payloads that were being evicted.
 const MAX_EXCLUSION_COUNT: usize = 256;
+/// Encodes a request without `since`.
+const NO_SINCE: Timestamp = Timestamp::MIN;
 
 /// The state of the node when it made an answer.
 #[derive(Clone)]
@@ -34,6 +36,8 @@ pub struct AnswerCursor {
     /// As in [`Matches`].
     pub excluded_payloads: Arc<AliasSet>,
     pub ranked_at: Timestamp,
+    /// That of the request.
+    pub since: Option<Timestamp>,
 }
 
 pub struct Rules {
@@ -57,27 +61,29 @@ fn hash_geometry(area: &Area) -> u64 {
     hasher.finish()
 }
 
-/// Hashes the members of a query or watch that name its ground and kinds. A route's times select no entry.
+/// Hashes the members of a query or watch that name its ground, kinds and selection. A route's times select no entry.
 pub fn hash_request(
     area: Option<&str>,
     geometry: Option<&Value>,
     route: Option<&Route>,
     kinds: Option<&[String]>,
+    select: Option<Select>,
 ) -> i64 {
     let mut hasher = DefaultHasher::new();
     let route = route.map(|route| (&route.geometry, route.buffer_m.to_bits()));
-    (area, geometry, route, kinds.map(BTreeSet::from_iter)).hash(&mut hasher);
+    (area, geometry, route, kinds.map(BTreeSet::from_iter), select == Some(Select::All)).hash(&mut hasher);
     hasher.finish().cast_signed()
 }
 
 impl AnswerCursor {
-    pub fn new(matches: &Matches, rules: Arc<Rules>) -> Self {
+    pub fn new(matches: &Matches, rules: Arc<Rules>, since: Option<Timestamp>) -> Self {
         let Matches { scan, excluded_payloads, ranked_at, .. } = matches;
         Self {
             last_arrival: scan.last_arrival,
             rules,
             excluded_payloads: excluded_payloads.clone(),
             ranked_at: *ranked_at,
+            since,
         }
     }
 }
@@ -143,7 +149,9 @@ impl CursorHistory {
     pub fn format_cursor(&self, store: &Store, cursor: &AnswerCursor, request_hash: i64) -> ApiResult<String> {
         let listing_text = format_cursor(store, cursor.last_arrival)?;
         let exclusion_version = self.register_exclusion(&cursor.excluded_payloads);
-        Ok(format!("{listing_text}_{}_{exclusion_version}_{}_{request_hash}", cursor.rules.version, cursor.ranked_at))
+        let (rules_version, ranked_at, since) =
+            (cursor.rules.version, cursor.ranked_at, cursor.since.unwrap_or(NO_SINCE));
+        Ok(format!("{listing_text}_{rules_version}_{exclusion_version}_{ranked_at}_{request_hash}_{since}"))
     }
 
     /// Returns `None` for a valid cursor whose state the node no longer knows, as after a restart, and for that of a
@@ -157,7 +165,7 @@ impl CursorHistory {
 
     fn find_cursor(&self, last_arrival: u64, numbers: &str, request_hash: i64) -> Option<AnswerCursor> {
         let numbers: Vec<i64> = numbers.split('_').map(str::parse).collect::<Result<_, _>>().ok()?;
-        let [rules_version, exclusion_version, ranked_at, earlier_hash] = numbers.try_into().ok()?;
+        let [rules_version, exclusion_version, ranked_at, earlier_hash, since] = numbers.try_into().ok()?;
         if earlier_hash != request_hash {
             return None;
         }
@@ -166,6 +174,12 @@ impl CursorHistory {
             0 => Arc::default(),
             _ => self.exclusions.lock().iter().find(|(version, _)| *version == exclusion_version)?.1.clone(),
         };
-        Some(AnswerCursor { last_arrival, rules, excluded_payloads, ranked_at })
+        Some(AnswerCursor {
+            last_arrival,
+            rules,
+            excluded_payloads,
+            ranked_at,
+            since: (since != NO_SINCE).then_some(since),
+        })
     }
 }

@@ -57,12 +57,13 @@ fn compute_answer(context: &Context, request: &QueryRequest) -> ApiResult<Respon
 
     let mut contact_starts =
         snapshot.plan.iter_contacts(node.id(), now, Timestamp::MAX).map(|contact| contact.start_at);
-    let cursor = AnswerCursor::new(&matches, context.cursor_history.get_rules(fleet));
+    let cursor = AnswerCursor::new(&matches, context.cursor_history.get_rules(fleet), query.since);
     let request_hash = hash_request(
         request.area.as_deref(),
         request.geometry.as_ref(),
         request.route.as_ref(),
         request.kinds.as_deref(),
+        request.select,
     );
     let summary = Answer {
         r#type: GeoJsonType::FeatureCollection,

@@ -97,7 +97,7 @@ struct Watch {
     request_hash: i64,
     ground: Arc<WatchedGround>,
     query: Query,
-    /// `None` if the node no longer knows the state of the client's cursor, or that is of another ground or other kinds.
+    /// `None` if the node no longer knows the state of the client's cursor, or that has another `request_hash`.
     cursor: Option<AnswerCursor>,
     /// The manifest from which `ground` was built.
     fleet: Arc<Fleet>,
@@ -118,7 +118,9 @@ impl Watch {
             request.geometry.as_ref(),
             request.route.as_ref(),
             request.kinds.as_deref(),
+            request.select,
         );
+        let since = request.since.map(jiff::Timestamp::as_millisecond);
         let cursor = match &request.cursor {
             Some(text) => context.cursor_history.resolve_cursor(store, text, request_hash)?,
             None => Some(AnswerCursor {
@@ -126,11 +128,12 @@ impl Watch {
                 excluded_payloads: context.node.get_snapshot().pending_deletions.clone(),
                 ranked_at: context.node.now(),
                 rules: context.cursor_history.get_rules(&fleet),
+                since,
             }),
         };
         let query = Query {
             kinds: parse_kinds(&fleet, request.kinds.as_deref())?,
-            since: request.since.map(jiff::Timestamp::as_millisecond),
+            since,
             limit: Some(MAX_FEATURE_COUNT),
             max_bytes: None,
             selection: convert_selection(request.select),
@@ -165,7 +168,7 @@ impl Watch {
         let now = cursor_time.filter(|time| time.abs_diff(now) < MIN_TIME_STEP_MS).unwrap_or(now);
         let finder = ChangeFinder { node, watched: &self.ground.watched, query: &self.query, fleet: &rules.fleet, now };
         let changes = finder.find_changes(self.cursor.as_ref())?;
-        let cursor = self.cursor.insert(AnswerCursor::new(&changes.matches, rules));
+        let cursor = self.cursor.insert(AnswerCursor::new(&changes.matches, rules, self.query.since));
         Ok(Check {
             cursor_text: context.cursor_history.format_cursor(node.store(), cursor, self.request_hash)?,
             watch: self,

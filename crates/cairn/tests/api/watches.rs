@@ -93,6 +93,42 @@ async fn a_watch_of_other_ground_or_kinds_than_its_cursor_gets_the_whole_answer(
     }
 }
 
+#[tokio::test]
+async fn a_watch_with_another_since_or_select_equals_a_new_query() {
+    let mut node = TestNode::start_robot();
+    let client = node.build_client(Scope::Write);
+    let (mut rng, mut ids) = (StdRng::seed_from_u64(2), Vec::new());
+    let mut query = QueryRequest::for_area("valley");
+    let mut view = client.query_area(&query).await.unwrap();
+    let mut unchanged_count = 0;
+    for step in 0..150 {
+        if step % 15 == 14 {
+            let id: String = ids.swap_remove(rng.random_range(0..ids.len()));
+            node.retract_observation(&id).await;
+        } else if step % 3 == 0 {
+            ids.push(client.put_observation(&draw_capture(&mut rng, &ids), "text/plain", "x").await.unwrap().id);
+        }
+        let earlier_select = query.select;
+        match rng.random_range(0..10) {
+            0 => query.select = query.select.xor(Some(Select::All)),
+            1 => query.since = None,
+            2..5 => query.since = Some(build_parameters("hole", rng.random_range(0..1000)).captured_at),
+            _ => query.since = query.since.map(|since| since + Duration::from_millis(1)),
+        }
+        let request = WatchRequest { timeout_s: Some(0.0), ..WatchRequest::after_answer(&query, &view) };
+        let changes = client.watch_area(&request).await.unwrap();
+        let expected = client.query_area(&query).await.unwrap();
+        // A client whose `since` follows its clock must still wait.
+        if query.select == earlier_select && summarize_entries(&view) == summarize_entries(&expected) {
+            assert!(!changes.has_changes(), "step {step}: {changes:?}");
+            unchanged_count += 1;
+        }
+        view.apply_changes(changes);
+        assert_eq!(summarize_entries(&view), summarize_entries(&expected), "step {step}: {query:?}");
+    }
+    assert!((30..120).contains(&unchanged_count), "unchanged_count {unchanged_count}");
+}
+
 /// Returns by id whether the entry is pending, and its successors.
 fn summarize_entries(answer: &Answer) -> BTreeMap<&str, (bool, &[String])> {
     let entries = [(false, &answer.features), (true, &answer.pending)].into_iter().flat_map(|(is_pending, list)| {

@@ -1,5 +1,6 @@
 //! The difference between the answer at a cursor and the answer now.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cairn_model::Timestamp;
@@ -43,12 +44,32 @@ impl ChangeFinder<'_> {
     /// Returns a reset without `cursor`, and if the changes since it are unknown.
     pub fn find_changes(&self, cursor: Option<&AnswerCursor>) -> ApiResult<Changes> {
         if let Some(cursor) = cursor.filter(|cursor| cursor.rules.fleet.model == self.fleet.model)
-            && let Some(changes) = self.compare_answers(cursor)?
+            && let Some(changes) = if cursor.since == self.query.since {
+                self.compare_answers(cursor)?
+            } else {
+                self.compare_periods(cursor)?
+            }
         {
             return Ok(changes);
         }
         let (matches, _) = find_matches(self.node, self.fleet, &self.watched.area, self.query, self.now)?;
         Ok(Changes { matches, removed_ids: Vec::new(), is_reset: true })
+    }
+
+    /// For a `cursor` with another `since`. Returns empty changes if the answer has the same entries as at `cursor`, so that
+    /// a client whose `since` follows its clock still waits, and otherwise `None`.
+    fn compare_periods(&self, cursor: &AnswerCursor) -> ApiResult<Option<Changes>> {
+        let earlier_query = Query { since: cursor.since, ..self.query.clone() };
+        let find_answer = |query| find_matches(self.node, self.fleet, &self.watched.area, query, self.now);
+        let ((mut matches, _), (earlier, _)) = (find_answer(self.query)?, find_answer(&earlier_query)?);
+        if list_entries(&matches) != list_entries(&earlier) {
+            return Ok(None);
+        }
+        // The next cursor is that of `matches`, so this check of the time since `cursor` must follow it.
+        let changes = ChangeFinder { query: &earlier_query, ..*self }.compare_answers(cursor)?;
+        matches.keys.clear();
+        matches.ranking = Ranking::default();
+        Ok(changes.filter(Changes::is_empty).map(|changes| Changes { matches, ..changes }))
     }
 
     /// Returns `None` also in the rare case that a changed payload is deleted during the call.
@@ -123,6 +144,12 @@ impl ChangeFinder<'_> {
         }
         Members::new(ranked, &convert_corrections(corrections)).rank_items()
     }
+}
+
+/// Returns each entry's id, and whether it is in `features`.
+fn list_entries(matches: &Matches) -> BTreeSet<(ObservationId, bool)> {
+    let ids = matches.keys.iter().map(|key| matches.scan.headers.get_header(*key).0);
+    ids.enumerate().map(|(index, id)| (id, index < matches.ranking.items.len())).collect()
 }
 
 /// Returns for each candidate whether `ranking` has it in `features`, in `pending`, or in neither.
