@@ -8,4 +8,4 @@ Seen by the dashboard tester, and shown on real nodes by the tester of the clien
 
 **Test.** `test_the_first_download_of_a_damaged_local_copy_gets_the_packed_one` in tests/test_archive.py.
 
-**Cost and limits.** The 404 for a payload that is really gone can take that long. Another request during the check still gets 404, while the station says `catching_up`.
+**Cost and limits.** The 404 for a payload that is really gone can take that long. Other requests during the check were [a second bug](second-download-gets-404.md).

@@ -11,6 +11,7 @@ import socket
 import subprocess
 import tomllib
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from datetime import UTC, datetime
 from pathlib import Path
@@ -370,6 +371,32 @@ def test_the_first_download_of_a_damaged_local_copy_gets_the_packed_one(fleet: F
         segment.write(bytes(16))
     assert fetch_payload(north, observation_id).content == payload
     assert get_status(north)["archive"]["packed_count"] == 1
+
+
+def test_every_request_during_the_replacement_of_a_damaged_local_copy_succeeds(fleet: Fleet) -> None:
+    (fleet.directory / "archive").mkdir()
+    robot = fleet.start_node("rover")
+    north = fleet.start_node("north", f'location = "{fleet.directory}/archive"\npack_delay_s = 0\n')
+    [(observation_id, payload)] = put_random_payloads(robot, range(1)).items()
+    wait_until(lambda: get_status(north)["archive"]["oldest_check_age_s"] is not None)
+    fleet.kill_node("rover")
+    with (fleet.get_bundle("north") / "data/segments/00000000").open("r+b") as segment:
+        segment.seek(segment.read(SMALL_STORAGE_BYTES).index(payload[100_000:100_032]))
+        segment.write(bytes(16))
+
+    def collect_statuses(path: str) -> set[int]:
+        statuses: set[int] = set()
+        while not (statuses and download.done()):
+            response = get_http_client().get(north.url + path, headers=north.get_headers(), timeout=TIMEOUT_S)
+            statuses.add(response.status_code)
+        return statuses
+
+    header_path = f"/v1/observations/{observation_id}"
+    paths = [header_path, f"{header_path}/payload", f"/stac/collections/terrain_scan/items/{observation_id}"]
+    with ThreadPoolExecutor(4) as executor:
+        download = executor.submit(fetch_payload, north, observation_id)
+        assert list(executor.map(collect_statuses, paths)) == [{200}] * 3
+    assert download.result().content == payload
 
 
 def test_an_operator_verifies_the_packs_and_declares_an_outage_a_loss(fleet: Fleet) -> None:

@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use cairn_model::alias::{Alias, AliasSet};
@@ -22,6 +23,9 @@ use crate::error::{Result, StoreError};
 use crate::index::row::{PayloadRow, find_row, find_whole_rows};
 use crate::payload_store::{LoadedBytes, PayloadStore};
 use crate::store::Store;
+
+/// Bounds the memory of [`Store::find_quarantine_time`].
+const MAX_RECENT_QUARANTINE_COUNT: usize = 4096;
 
 /// What [`PayloadReader::read_chunk`] fetches at once from a pack. A request costs about as much as this many bytes.
 const PACK_READ_AHEAD_BYTES: usize = 1 << 20;
@@ -265,6 +269,12 @@ impl Store {
         let is_corrupt = matches!(error, StoreError::Corrupt(_)) && (row.is_packed() || self.confirm_corruption(row));
         let change = Change::Quarantine { row: row.clone(), is_corrupt };
         volume.quarantine_count.fetch_add(1, Ordering::SeqCst);
+        let mut recent_quarantines = self.volume().recent_quarantines.lock();
+        if recent_quarantines.len() == MAX_RECENT_QUARANTINE_COUNT {
+            recent_quarantines.pop_front();
+        }
+        recent_quarantines.push_back((row.id_prefix, Instant::now()));
+        drop(recent_quarantines);
         self.submit_change(change, move |result| {
             match result {
                 Ok(_) => (volume.listener)(Notice::Corrupted { alias, size_bytes }),
@@ -273,6 +283,11 @@ impl Store {
             let _ = sender.send(result.map(drop));
         });
         receiver
+    }
+
+    /// Returns when the removal of a corrupt or unreadable copy of `id` began, if it is among the latest.
+    pub fn find_quarantine_time(&self, id: ObservationId) -> Option<Instant> {
+        self.volume().recent_quarantines.lock().iter().rfind(|(prefix, _)| *prefix == id.to_prefix()).map(|(_, at)| *at)
     }
 
     /// Counts a removal from before any reader can miss its payload, and so before its [`Notice::Corrupted`].

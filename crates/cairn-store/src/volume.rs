@@ -1,6 +1,6 @@
 //! The state that all threads of an open store share, and the ownership of space by writes in progress.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
@@ -53,6 +53,8 @@ pub struct Volume {
     pub removals: RemovalLog,
     /// The removals of corrupt or unreadable payloads that have been submitted, and not refused.
     pub quarantine_count: AtomicU64,
+    /// The id prefixes and times of the latest of those submissions, oldest first.
+    pub recent_quarantines: Mutex<VecDeque<(u64, Instant)>>,
     /// See [`crate::Store::acknowledge_quarantine`].
     pub acknowledged_quarantine_count: AtomicU64,
     space_freed: Condvar,
@@ -118,6 +120,7 @@ impl Volume {
             retained: Mutex::default(),
             removals: RemovalLog::default(),
             quarantine_count: AtomicU64::new(0),
+            recent_quarantines: Mutex::default(),
             acknowledged_quarantine_count: AtomicU64::new(0),
             space_freed: Condvar::new(),
             freed_count: AtomicU64::new(0),

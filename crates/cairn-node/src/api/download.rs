@@ -8,7 +8,6 @@ mod streamed;
 
 use std::ops::{Bound, Range};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use axum::Extension;
 use axum::body::Body;
@@ -16,7 +15,6 @@ use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use cairn_model::envelope::Envelope;
-use cairn_model::observation::ObservationId;
 use cairn_store::{PayloadReader, Store, StoreError};
 use futures_util::{StreamExt, stream};
 use headers::{ETag, HeaderMapExt, IfMatch, IfNoneMatch, IfRange};
@@ -27,7 +25,7 @@ use super::Api;
 use super::connections::Connection;
 use super::extract::Segment;
 use super::metering::{HeldMemory, attach_guard};
-use super::observations::build_not_held_error;
+use super::observations::{build_not_held_error, wait_for_packed_copy};
 use super::openapi::Payload;
 use super::problem::{ApiError, ApiResult};
 use crate::{NodeError, NodeHandle};
@@ -38,9 +36,6 @@ const STREAMED_BLOCK_BYTES: u32 = 512 << 10;
 const PACKED_BLOCK_BYTES: u32 = 4 << 20;
 /// Beyond this, each download holds only the chunks that its connection buffers.
 const MAX_TOTAL_BUFFER_BYTES: usize = 64 << 20;
-/// How long a download that has removed a damaged copy waits for the check of a pack, which may index another.
-const PACK_CHECK_TIMEOUT: Duration = Duration::from_secs(20);
-const PACK_CHECK_POLL_PERIOD: Duration = Duration::from_millis(100);
 
 /// The memory that all downloads share.
 #[derive(Clone)]
@@ -86,27 +81,12 @@ pub async fn get_payload(
     let download = Arc::new(Download { node: api.node.clone(), connection, buffers, method, headers });
     let read_payload = move |store: &Store| store.read_first_intact(id, |reader| download.build_response(reader));
     let mut result = api.node.run_on_store(read_payload.clone()).await?;
-    if matches!(result, Err(StoreError::Corrupt(_))) && wait_for_packed_copy(&api.node, id).await? {
+    if matches!(result, Ok(None) | Err(StoreError::Corrupt(_)))
+        && !wait_for_packed_copy(&api.node, id).await?.is_empty()
+    {
         result = api.node.run_on_store(read_payload).await?;
     }
     result?.ok_or_else(|| build_not_held_error(id))
-}
-
-/// Returns whether `id` is held again. The removal of a copy makes the packs with its other copies due for a check.
-async fn wait_for_packed_copy(node: &NodeHandle, id: ObservationId) -> Result<bool, NodeError> {
-    let deadline = Instant::now() + PACK_CHECK_TIMEOUT;
-    loop {
-        // One commit ends a check and indexes its records, so the checks are read first.
-        let read_state = move |store: &Store| {
-            let checks = store.summarize_checks()?;
-            Ok::<_, StoreError>((checks.due_count > checks.failing_count, !store.find_envelopes(id)?.is_empty()))
-        };
-        let (is_check_due, is_held) = node.run_on_store(read_state).await?.unwrap_or_default();
-        if is_held || !is_check_due || Instant::now() > deadline {
-            return Ok(is_held);
-        }
-        tokio::time::sleep(PACK_CHECK_POLL_PERIOD).await;
-    }
 }
 
 struct Download {

@@ -1,6 +1,7 @@
 //! Putting and reading single observations.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::Request;
@@ -10,6 +11,7 @@ use cairn_core::status::CustodyState;
 use cairn_model::envelope::Envelope;
 use cairn_model::observation::{DEFAULT_MEDIA_TYPE, ObservationId};
 use cairn_model::storage::StorageClass;
+use cairn_store::{Store, StoreError};
 
 use super::Api;
 use super::body::BodyLimit;
@@ -21,6 +23,10 @@ use super::openapi::Payload;
 use super::problem::{ApiError, ApiResult};
 use super::put_warnings::list_put_warnings;
 use crate::NodeHandle;
+
+/// How long after the removal of a damaged copy a request for it waits for the check of a pack.
+const PACK_CHECK_TIMEOUT: Duration = Duration::from_secs(20);
+const PACK_CHECK_POLL_PERIOD: Duration = Duration::from_millis(100);
 
 /// Store an observation
 ///
@@ -89,10 +95,34 @@ pub async fn get_explanation(api: Api, Segment(id): Segment) -> ApiResult<Json<E
 /// Returns, of the aliases under which `id` is held, the one that has come furthest.
 async fn find_envelope(node: &NodeHandle, id: ObservationId) -> ApiResult<(State, Envelope)> {
     let mut copies = Vec::new();
-    for envelope in node.run_on_store(move |store| store.find_envelopes(id)).await?? {
+    for envelope in find_held_envelopes(node, id).await? {
         copies.push((convert_state(node.get_custody_state(envelope.alias()).await?), envelope));
     }
     copies.into_iter().max_by_key(|(state, _)| *state).ok_or_else(|| build_not_held_error(id))
+}
+
+/// Returns the envelopes under which `id` is held, also by a packed copy that is replacing a damaged one.
+pub async fn find_held_envelopes(node: &NodeHandle, id: ObservationId) -> ApiResult<Vec<Envelope>> {
+    let envelopes = node.run_on_store(move |store| store.find_envelopes(id)).await??;
+    if envelopes.is_empty() { wait_for_packed_copy(node, id).await } else { Ok(envelopes) }
+}
+
+/// Returns the envelopes of `id` once it is held again, or none if no copy was removed within [`PACK_CHECK_TIMEOUT`].
+/// The removal of a damaged copy makes the packs with its other copies due for a check, which indexes one.
+pub async fn wait_for_packed_copy(node: &NodeHandle, id: ObservationId) -> ApiResult<Vec<Envelope>> {
+    while node.store().find_quarantine_time(id).is_some_and(|time| time.elapsed() < PACK_CHECK_TIMEOUT) {
+        // One commit ends a check and indexes its records, so the checks are read first.
+        let read_state = move |store: &Store| {
+            let checks = store.summarize_checks()?;
+            Ok::<_, StoreError>((checks.due_count > checks.failing_count, store.find_envelopes(id)?))
+        };
+        let (is_check_due, envelopes) = node.run_on_store(read_state).await?.unwrap_or_default();
+        if !envelopes.is_empty() || !is_check_due {
+            return Ok(envelopes);
+        }
+        tokio::time::sleep(PACK_CHECK_POLL_PERIOD).await;
+    }
+    Ok(Vec::new())
 }
 
 fn convert_state(state: CustodyState) -> State {

@@ -23,7 +23,7 @@ use crate::api::archive::{
 use crate::api::cursor::{format_listing_cursor, resolve_cursor};
 use crate::api::extract::{JsonBody, Parameters, Segment};
 use crate::api::matches::read_corrections;
-use crate::api::observations::build_not_held_error;
+use crate::api::observations::{build_not_held_error, find_held_envelopes};
 use crate::api::problem::{ApiError, ApiResult};
 
 /// Extensions such as `sortby` and `filter` are refused, because ignoring them would give a wrong result.
@@ -148,7 +148,7 @@ pub async fn list_items(
     responses((status = 200, description = "Held here", body = Object, content_type = GEOJSON)))]
 pub async fn get_item(api: Api, origin: Origin, Segment((kind, id)): Segment<(String, String)>) -> ApiResult<Response> {
     let id = id.parse().map_err(|error| ApiError::new(StatusCode::NOT_FOUND, error))?;
-    let envelopes = api.node.run_on_store(move |store| store.find_envelopes(id)).await??;
+    let envelopes = find_held_envelopes(&api.node, id).await?;
     let envelope = envelopes.first().filter(|envelope| envelope.header().metadata.kind == kind);
     let envelope = envelope.ok_or_else(|| build_not_held_error(id))?;
     let now = api.node.now();
