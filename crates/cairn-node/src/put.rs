@@ -5,7 +5,7 @@ mod preemption;
 
 use std::fmt::Display;
 use std::pin::pin;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use cairn_core::driver::{Event, RequestError};
@@ -24,8 +24,8 @@ use self::preemption::read_sample;
 use crate::event_log::NodeEvent;
 use crate::handle::{NodeError, NodeHandle, Reporter};
 
-const CUSTODY_TIMEOUT: Duration = Duration::from_secs(2);
-const CUSTODY_POLL_PERIOD: Duration = Duration::from_millis(10);
+const MAX_CUSTODY_POLL_COUNT: usize = 20;
+const CUSTODY_POLL_PERIOD: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PutOutcome {
@@ -120,8 +120,7 @@ impl NodeHandle {
     /// Acknowledges a repeat only if eviction cannot take an unsaved copy. After a wipe or rollback, a peer may deliver
     /// the robot's own observation as cache, and the state machine moves it to custody a moment later.
     async fn confirm_repeat(&self, id: ObservationId) -> Result<PutOutcome, NodeError> {
-        let deadline = Instant::now() + CUSTODY_TIMEOUT;
-        while Instant::now() < deadline {
+        for _ in 0..MAX_CUSTODY_POLL_COUNT {
             for envelope in self.run_on_store(move |store| store.find_envelopes(id)).await?? {
                 let alias = envelope.alias();
                 if self.run_on_store(move |store| store.is_in_custody(alias)).await??
@@ -131,6 +130,8 @@ impl NodeHandle {
                 }
             }
             tokio::time::sleep(CUSTODY_POLL_PERIOD).await;
+            // This waits for the commits in progress, so the time that a slow disk takes does not count.
+            self.run_on_store(Store::wait_for_notices).await?;
         }
         Err(RequestError::SyncFailed.into())
     }

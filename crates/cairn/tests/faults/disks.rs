@@ -112,6 +112,11 @@ async fn a_full_file_system_shows_in_the_status_of_every_role_until_it_is_emptie
 /// Restarts `node`. Returns functions that start and end the failure of syncs, for the files in its data directory
 /// whose names start with `prefix`.
 pub async fn prepare_sync_fault(node: Node<'_>, prefix: &str) -> (impl FnOnce(), impl FnOnce()) {
+    preload_sync_fault(node, prefix, None).await
+}
+
+/// As [`prepare_sync_fault`]. With `delay_s`, each sync succeeds after that time instead.
+pub async fn preload_sync_fault(node: Node<'_>, prefix: &str, delay_s: Option<u32>) -> (impl FnOnce(), impl FnOnce()) {
     let [library_path, link_path] =
         ["fail_sync.so", "failing-prefix"].map(|name| node.get_bundle_directory().join(name));
     let source_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/faults/fail_sync.c");
@@ -120,7 +125,8 @@ pub async fn prepare_sync_fault(node: Node<'_>, prefix: &str) -> (impl FnOnce(),
     );
     node.kill();
     let variables = [("LD_PRELOAD", &library_path), ("FAILING_PREFIX_LINK", &link_path)];
-    node.start_with(|command| _ = command.envs(variables)).await.unwrap();
+    let delay = delay_s.map(|delay_s| ("SYNC_DELAY_S", delay_s.to_string()));
+    node.start_with(|command| _ = command.envs(variables).envs(delay)).await.unwrap();
     let target = node.get_data_directory().canonicalize().unwrap().join(prefix);
     let removed_path = link_path.clone();
     (|| std::os::unix::fs::symlink(target, link_path).unwrap(), || fs::remove_file(removed_path).unwrap())

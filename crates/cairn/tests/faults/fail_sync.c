@@ -1,5 +1,5 @@
 // Preloaded into a node. While the symbolic link that FAILING_PREFIX_LINK names exists, a sync of any file whose path
-// starts with the link's target fails with EIO.
+// starts with the link's target fails with EIO. If SYNC_DELAY_S is set, it succeeds after that time instead.
 
 #include <errno.h>
 #include <limits.h>
@@ -14,8 +14,12 @@ static int sync_unless_failing(long system_call, int descriptor) {
     snprintf(descriptor_link, sizeof descriptor_link, "/proc/self/fd/%d", descriptor);
     ssize_t length = readlink(getenv("FAILING_PREFIX_LINK"), prefix, sizeof prefix);
     if (length > 0 && readlink(descriptor_link, path, sizeof path) >= length && memcmp(path, prefix, length) == 0) {
-        errno = EIO;
-        return -1;
+        const char *delay_s = getenv("SYNC_DELAY_S");
+        if (!delay_s) {
+            errno = EIO;
+            return -1;
+        }
+        sleep(atoi(delay_s));
     }
     return syscall(system_call, descriptor);
 }

@@ -5,6 +5,7 @@ use cairn_model::fleet::Role;
 use cairn_node::event_log::NodeEvent;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use crate::disks::preload_sync_fault;
 use crate::fleet::{Capture, Fleet, KIND, PASS_BYTES, build_scenario, get_id_prefix, sort_ids};
 use crate::stations::{DataLoss, SNAPSHOT, restart_after_loss};
 
@@ -65,6 +66,27 @@ async fn repeated_put_of_an_own_observation_that_a_peer_returned_is_in_custody()
         fleet.connect_all();
         fleet.wait_until_saved(robot, &ids).await;
     }
+}
+
+#[tokio::test]
+async fn repeated_put_waits_for_a_slow_disk_to_commit_its_custody() {
+    let fleet = Fleet::start(build_scenario(1, 1, 2)).await;
+    let [robot, satellite] = fleet.get_nodes();
+    fleet.disconnect_peers(satellite, fleet.iter_role(Role::Station));
+    let capture = Capture::new(0, 100_000, 0.2);
+    let ids = [robot.put_capture(capture.clone()).await.unwrap().id];
+    satellite.wait_until_stored(&ids).await;
+    restart_after_loss(robot, DataLoss::Wipe).await;
+    let (start_delay, end_delay) = preload_sync_fault(robot, "segments", Some(4)).await;
+    start_delay();
+    robot.declare_intent().await;
+    robot.wait_until_stored(&ids).await;
+
+    assert!(!robot.put_capture(capture).await.unwrap().is_new);
+    end_delay();
+    robot.kill();
+    let (store, ..) = crate::forgery::open_store(robot);
+    assert!(store.is_in_custody(robot.find_alias(&ids[0])).unwrap());
 }
 
 #[tokio::test]
