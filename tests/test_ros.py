@@ -419,6 +419,43 @@ def test_the_watchdog_repeats_its_mask_during_a_hang(start_robot: Callable[..., 
     robot.wait_for_costs({(-150, 150): 0})
 
 
+class OpenMaskError(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=OpenMaskError, strict=True, reason="the middleware of a hung bridge still sends its mask")
+def test_a_subscriber_that_starts_during_a_hang_gets_no_open_mask(start_robot: Callable[..., Robot]) -> None:
+    # A call through `PyDLL` keeps the interpreter's lock, so only the middleware's threads run.
+    bridge_source = (
+        "import ctypes, signal; from cairn_ros import bridge; "
+        "signal.signal(signal.SIGUSR1, lambda *_: ctypes.PyDLL(None).pause()); bridge.main()"
+    )
+    # With a depth of 1, the order of the two publishers' masks would decide.
+    subscriber_source = (
+        "import os, rclpy, rclpy.qos as qos; from nav_msgs.msg import OccupancyGrid; rclpy.init(); "
+        "node = rclpy.create_node('late'); node.create_timer(60, lambda: os._exit(0)); "
+        "check = lambda mask: min(mask.data) or os._exit(3); "
+        "profile = qos.QoSProfile(depth=100, durability=qos.DurabilityPolicy.TRANSIENT_LOCAL); "
+        "node.create_subscription(OccupancyGrid, 'keepout_filter_mask', check, profile); "
+        "rclpy.spin(node)"
+    )
+    robot = start_robot("rover", ("-c", bridge_source), max_fix_age_s=60)
+    robot.send_request(fix=[DATUM_LAT, DATUM_LON])
+    robot.wait_for_status("answer", "OK")
+    robot.wait_for_costs({(-150, 150): 0})
+    watchdog_pid = find_watchdog_pid(robot)
+    assert watchdog_pid
+    with ExitStack() as stack:
+        stack.callback(robot.bridge.kill)
+        stack.callback(os.kill, watchdog_pid, signal.SIGKILL)
+        robot.bridge.send_signal(signal.SIGUSR1)
+        robot.wait_for_costs({(900_000, -900_000): 100})
+        subscriber = subprocess.run([ROS_PYTHON, "-c", subscriber_source], env=ENVIRONMENT, timeout=TIMEOUT_S)
+    if subscriber.returncode == 3:
+        raise OpenMaskError
+    subscriber.check_returncode()
+
+
 def test_the_mask_stays_closed_while_only_the_main_thread_hangs(start_robot: Callable[..., Robot]) -> None:
     # Python runs a signal handler in the main thread.
     source = (
