@@ -411,6 +411,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A saved observation stayed under `lost`](saved-observation-stays-listed-as-lost.md)
 - [A scan of another kind hid a terrain scan](scan-hidden-by-other-kind.md)
 - [A robot that ran two hours a day was not scrubbed weekly](scrub-follows-uptime.md)
+- [Only one request waited for the packed copy of a damaged payload](second-download-gets-404.md)
 - [A second loss of a repaired payload was not announced](second-loss-is-not-announced.md)
 - [The second of two overlapping passes idles on a small robot (partly fixed)](second-pass-idles-on-small-robot.md)
 - [A claim kept a shared clock lead after the clocks were corrected](shared-clock-lead-postdates-claim.md)
@@ -419,6 +420,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A robot with two links sent a station neither its last copy nor anything else](simultaneous-links-withhold-last-copy.md)
 - [An alias that was skipped in an interrupted pass never arrived](skipped-alias-escapes-claim.md)
 - [Records did not cross between stations that a satellite passes cycles apart](slow-carrier-drops-station-records.md)
+- [A repeated put got 503 from a healthy but slow disk](slow-disk-fails-repeated-put.md)
 - [A cut-off station with a slow clock hid a dead robot](slow-station-hides-silent-node.md)
 - [A station with a slow clock and no links understates ages (open)](slow-station-understates-report-age.md)
 - [A slow upload timed out while it progressed](slow-upload-times-out.md)
@@ -477,6 +479,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [`cairn archive verify` passed after every pack was deleted](verify-passes-after-earlier-loss.md)
 - [`cairn archive verify` called damaged packs intact](verify-passes-damage.md)
 - [A watch of a new route omitted the hazards that were already there](watch-ignores-changed-request.md)
+- [A watch with another `since` or `select` omitted entries](watch-ignores-changed-since.md)
 - [A watch kept a mark that a query had lost](watch-keeps-lost-correction.md)
 - [A watch missed an entry that returned when a chain of corrections broke](watch-misses-broken-correction-chain.md)
 - [A watch without a cursor skipped changes when it was retried](watch-retry-skips-changes.md)
