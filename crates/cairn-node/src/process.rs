@@ -61,6 +61,7 @@ pub fn run_process(bundle_directory: &Path, exits_on_stdin_close: bool) -> Resul
     let log = LogQueue::start_writer(io::stderr())?;
     initialize_logging(bundle.config.log_format, log.clone())?;
     exit_on_panic(log.clone());
+    cairn_store::sync_copied_files(bundle_directory, &bundle.config.data_directory);
     // Each connection may wait for the object store, and none of those waits may delay a query.
     let blocking_thread_count = API_BLOCKING_THREAD_COUNT
         + if bundle.config.archive.is_some() { api::MAX_CONNECTION_COUNT as usize } else { 0 };

@@ -1,0 +1,42 @@
+//! Syncing the files that an operator has copied into place. `cp` leaves them in the page cache, so a power loss would
+//! empty them after the node has acknowledged puts or signed receipts.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+
+use crate::error::ignore_not_found;
+use crate::segments::SEGMENT_DIRECTORY;
+
+/// Each sync can flush the device's cache, so a directory with more files takes one sync of its whole file system.
+const MAX_SYNCED_FILE_COUNT: usize = 64;
+
+/// Syncs the files in `bundle_directory` and `data_directory`, and the segments. It enters no other subdirectory, because
+/// an archive that hangs may be mounted there. A failure is only logged, as a bundle may be read-only.
+///
+/// Call it before opening the store: closing a file of the index would release SQLite's locks.
+pub fn sync_copied_files(bundle_directory: &Path, data_directory: &Path) {
+    for directory in [&data_directory.join(SEGMENT_DIRECTORY), data_directory, bundle_directory] {
+        if let Err(error) = ignore_not_found(sync_directory_files(directory))
+            && !matches!(error.kind(), io::ErrorKind::ReadOnlyFilesystem | io::ErrorKind::InvalidInput)
+        {
+            tracing::warn!(%error, "cannot sync the files in {}", directory.display());
+        }
+    }
+}
+
+/// Continues after a file that fails, and returns the first error.
+fn sync_directory_files(directory: &Path) -> io::Result<()> {
+    let mut paths = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        paths.extend(entry.file_type()?.is_file().then(|| entry.path()));
+    }
+    let directory_file = File::open(directory)?;
+    if paths.len() > MAX_SYNCED_FILE_COUNT {
+        return Ok(rustix::fs::syncfs(directory_file)?);
+    }
+    let results = Vec::from_iter(paths.iter().map(|path| File::open(path)?.sync_all()));
+    directory_file.sync_all()?;
+    results.into_iter().collect()
+}
