@@ -266,7 +266,7 @@ impl HeaderExchange {
 
     /// Returns the space that the table takes from the payloads' capacity.
     pub fn get_excess_bytes(&self) -> u64 {
-        self.settings.quota.get_excess_bytes(self.table.index().allocated_bytes())
+        self.settings.quota.get_excess_bytes(self.table.get_allocated_bytes())
     }
 
     /// See [`HeaderQuota::get_capacity_bytes`].

@@ -37,6 +37,8 @@ use crate::timer::{Timer, has_elapsed};
 const COPY_TILE_COUNT: usize = 16;
 /// The blocks that one write deletes. That takes the store about 0.1 s, during which it commits no payload.
 const DELETION_BLOCK_COUNT: usize = 64;
+/// A station keeps retracted blocks in this fraction of its table: half of what the others leave at least.
+const RETRACTED_DIVISOR: u64 = 32;
 const EXPIRY_PERIOD_MS: i64 = 12 * 3_600_000;
 const RETRY_MS: i64 = 10_000;
 /// A station with gaps looks for their payloads this often.
@@ -102,6 +104,9 @@ impl TableChange {
 
 pub struct HeaderTable {
     index: HeaderIndex,
+    /// On a station: the retracted blocks that stay on the disk, because an undo could not copy their pending headers from
+    /// the archive. They are in no request, batch or claim.
+    retracted: HeaderIndex,
     claims: Claims,
     scope: Scope,
     capacity_bytes: u64,
@@ -196,6 +201,7 @@ impl HeaderTable {
         }
         let mut table = Self {
             index,
+            retracted: HeaderIndex::new(KindSet(0)),
             claims,
             // Until a robot's interest is set, no zone counts as unrequested, so that nothing expires.
             scope: Scope::default(),
@@ -224,8 +230,8 @@ impl HeaderTable {
             gap_timer: Timer::default(),
             clock_timer: Timer::default(),
         };
-        table.delete_retracted(rules);
         table.delete_renumbered(rules);
+        table.delete_retracted(rules);
         if role == Role::Station {
             table.record_unlisted_payloads(rules);
         }
@@ -256,8 +262,12 @@ impl HeaderTable {
         &self.pending
     }
 
+    pub fn get_allocated_bytes(&self) -> u64 {
+        self.index.allocated_bytes() + self.retracted.allocated_bytes()
+    }
+
     pub fn get_free_bytes(&self) -> u64 {
-        self.capacity_bytes.saturating_sub(self.index.allocated_bytes())
+        self.capacity_bytes.saturating_sub(self.get_allocated_bytes())
     }
 
     /// Returns how much one request may add. It ends soon enough after the table is full that its limits prevent a deletion.
@@ -316,6 +326,12 @@ impl HeaderTable {
         let has_new_kinds =
             (previous.distinct_kinds(), previous.kind_hashes()) != (rules.distinct_kinds(), rules.kind_hashes());
         self.renumbered_kinds.0 |= find_renumbered_kinds(previous.kind_hashes(), rules.kind_hashes()).0;
+        if is_undone || self.renumbered_kinds.0 != 0 {
+            // Those that are still retracted leave the index again below.
+            for (key, block) in std::mem::replace(&mut self.retracted, HeaderIndex::new(KindSet(0))).iter_blocks() {
+                self.index.insert_block(key, block.content.clone(), block.retained_from);
+            }
+        }
         self.delete_renumbered(rules);
         if is_undone || has_new_kinds {
             self.clear_skipped(rules);
@@ -367,8 +383,25 @@ impl HeaderTable {
         let keys: Vec<_> = retracted.map(|(key, _)| key).collect();
         if !keys.is_empty() {
             self.source_limits.clear();
-            self.delete_blocks(keys, rules);
+            self.remove_retracted(keys, rules);
         }
+    }
+
+    /// Removes the retracted blocks `keys` from the index. A station keeps those with headers, until a check finds
+    /// their payloads.
+    fn remove_retracted(&mut self, mut keys: Vec<BlockKey>, rules: &HeaderRules) {
+        if matches!(self.claims, Claims::Station(_)) {
+            for key in std::mem::take(&mut keys) {
+                let block = self.index.get_block(key).map(|block| block.content.clone());
+                if let Some(block) = block.filter(|block| block.get_header_bits() != 0) {
+                    self.remove_from_index(&[key], rules);
+                    self.retracted.insert_block(key, block.clone(), block.latest_at);
+                } else {
+                    keys.push(key);
+                }
+            }
+        }
+        self.delete_blocks(keys, rules);
     }
 
     /// Leaves the skipped aliases of the stored `batch` out of later requests, unless this node would still take some of
@@ -578,17 +611,15 @@ impl HeaderTable {
         rules: &HeaderRules,
         now: Timestamp,
     ) -> TableChange {
-        let (mut arrivals, mut retracted) = (Vec::new(), Vec::new());
+        let (mut arrivals, mut retracted, mut renumbered) = (Vec::new(), Vec::new(), Vec::new());
         self.has_outdated_gaps |= !blocks.is_empty();
         for (key, block) in blocks {
-            if is_retracted(key, &block, rules) {
-                retracted.push(key);
-                continue;
-            }
-            if block.select_kind_bits(self.renumbered_kinds) != 0 {
-                // Its write began under the previous manifest. Passing through the index records the deletion.
+            self.retracted.remove_block(key);
+            let is_renumbered = block.select_kind_bits(self.renumbered_kinds) != 0;
+            if is_renumbered || is_retracted(key, &block, rules) {
+                // It was sent or written under another manifest. Passing through the index records its removal.
                 self.index.insert_block(key, block, now);
-                retracted.push(key);
+                if is_renumbered { &mut renumbered } else { &mut retracted }.push(key);
                 continue;
             }
             // A block that is already past its retention was requested as history, and is kept as if it were new.
@@ -598,7 +629,8 @@ impl HeaderTable {
                 arrivals.push(Arrival::new(key.to_word(new_bits), &block.content));
             }
         }
-        let has_deletions = self.delete_blocks(retracted, rules);
+        self.remove_retracted(retracted, rules);
+        let has_deletions = self.delete_blocks(renumbered, rules);
         TableChange { arrivals, invalidates_requests: self.trim_if_full(rules) || has_deletions }
     }
 
@@ -611,6 +643,12 @@ impl HeaderTable {
     /// deletes that only when other headers leave less than a sixteenth, because the oldest have arrived last. Returns
     /// whether it has raised a limit or deleted headers.
     fn trim_if_full(&mut self, rules: &HeaderRules) -> bool {
+        let excess_bytes = self.retracted.allocated_bytes().saturating_sub(self.capacity_bytes / RETRACTED_DIVISOR);
+        if excess_bytes > 0 {
+            let victims =
+                select_victims(&self.retracted, &self.scope, &AliasSet::new(), excess_bytes, &mut SourceLimits::new());
+            self.delete_blocks(victims, rules);
+        }
         let allocated_bytes = self.index.allocated_bytes();
         if allocated_bytes > self.get_full_bytes() {
             let needs_deletion = allocated_bytes > self.capacity_bytes / 16 * 15;
@@ -696,6 +734,7 @@ impl HeaderTable {
     fn remove_from_index(&mut self, keys: &[BlockKey], rules: &HeaderRules) -> bool {
         let mut has_deletions = false;
         for key in keys {
+            self.retracted.remove_block(*key);
             let Some(block) = self.index.remove_block(*key) else { continue };
             if !is_retracted(*key, &block, rules) {
                 self.claims.record_deletion(&block, &self.scope, rules);
@@ -847,6 +886,10 @@ impl HeaderTable {
             LocalWrite::CheckPending { check } => {
                 self.record_held_payloads(&written.listed, rules);
                 self.needs_update |= self.pending.finish_check(check, &written.listed, rules);
+                let archived = self.retracted.iter_blocks().filter(|(key, block)| {
+                    block.content.get_header_bits() & !written.listed.get_word(key.stream, key.index) == 0
+                });
+                self.delete_blocks(archived.map(|(key, _)| key).collect(), rules);
             }
             LocalWrite::ListHeld { retention_start } => {
                 self.record_held_payloads(&written.listed, rules);

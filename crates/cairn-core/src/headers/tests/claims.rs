@@ -392,6 +392,46 @@ fn no_claim_reaches_a_node_that_lacks_a_redrawn_area_or_a_distinct_kind() {
 }
 
 #[test]
+fn an_undone_retraction_restores_the_pending_header_of_a_lost_robot() {
+    for (is_restarted, is_sent_later) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut fleet, path) = (TestFleet::new(), [STATION, SATELLITE, ROVER]);
+        let pending = fleet.capture_observation(SCOUT, HOLE, 0);
+        fleet.run_pass(SCOUT, if is_sent_later { SATELLITE } else { STATION }, 10);
+        fleet.manifest.retractions.periods.push((SCOUT, START..Timestamp::MAX));
+        fleet.publish_manifest([STATION]);
+        fleet.run_pass(STATION, SATELLITE, 20);
+        fleet.publish_manifest(path);
+        if is_restarted {
+            fleet.restart_node(STATION);
+        }
+        relay_to_rover(&mut fleet);
+        assert!(!fleet.has_header(SATELLITE, pending) && !fleet.has_header(ROVER, pending));
+
+        fleet.manifest.retractions.periods[0].1.start = fleet.now;
+        fleet.publish_manifest(path);
+        relay_to_rover(&mut fleet);
+        assert!(fleet.has_header(ROVER, pending), "{is_restarted} {is_sent_later}");
+        assert_complete(&fleet, pending);
+    }
+}
+
+#[test]
+fn a_retracted_flood_of_pending_headers_frees_the_table_and_displaces_no_other_retracted_header() {
+    let mut fleet = TestFleet::new();
+    fleet.set_capacity(STATION, 16_000);
+    let pending = fleet.capture_observation(ROVER, HOLE, 0);
+    fleet.run_pass(ROVER, STATION, 10);
+    (0..4000).for_each(|_| _ = fleet.capture_observation(SCOUT, HOLE, 0));
+    fleet.run_pass(SCOUT, STATION, 120);
+    assert_eq!(fleet.get_node(STATION).headers.len(), 4001);
+    fleet.manifest.retractions.periods = [ROVER, SCOUT].map(|source| (source, START..Timestamp::MAX)).into();
+    fleet.publish_manifest([STATION]);
+    fleet.run_seconds(20);
+    assert!(fleet.has_header(STATION, pending));
+    assert!(fleet.get_node(STATION).headers.len() <= 16_000 / 32);
+}
+
+#[test]
 fn a_station_keeps_an_expired_header_until_it_holds_the_payload() {
     for is_restarted in [false, true] {
         let mut fleet = TestFleet::new();
