@@ -1,6 +1,7 @@
 //! Copies that a station's loss puts at risk, at every hop and after a restart.
 
 mod captures;
+mod clocks;
 
 use std::sync::Arc;
 
