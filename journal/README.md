@@ -134,6 +134,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [The Rust client skipped a certificate that the node had read](client-skips-certificate-with-byte-order-mark.md)
 - [A corrected clock confirmed an intent that no station had heard of](clock-correction-confirms-intent.md)
 - [A step back of the clock extended a dead satellite's lease](clock-step-extends-renewed-lease.md)
+- [A step of the holder's clock made it forget a station's loss](clock-step-forgets-station-loss.md)
 - [The correction of a clock renewed the download budget](clock-step-renews-budget.md)
 - [A test of the cluster read a disk while a fault replaced it](cluster-test-races-rollback.md)
 - [Losses in percent were read as shares, and similar columns were ignored](column-name-is-misread.md)
@@ -141,6 +142,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A restarted station never compared through a robot with a budget or short passes](comparison-stops-at-limited-robot.md)
 - [A carrier that could not deliver kept an upload for ever](confirmation-is-not-progress.md)
 - [A copied archive gave only some pages of its manifest](copied-archive-gives-partial-manifest.md)
+- [A power loss soon after an installation or a restore emptied the node's files](copied-files-are-not-synced.md)
 - [A corrected clock made a linked node look silent](corrected-clock-makes-node-look-silent.md)
 - [After a step back of its clock, a sender resent nothing on a lasting link](corrected-clock-stops-resends.md)
 - [A corrected scan hid a valid one, and counted as coverage](corrected-scan-hides-valid-scan.md)
@@ -452,6 +454,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A full robot refuses captures after two losses, until receipts arrive (partly open)](two-losses-refuse-captures.md)
 - [A station that restarts during two outages stays catching up](two-outages-prolong-catching-up.md)
 - [A restarted station stays catching up while two archives refuse one payload (open)](two-refused-packs-prolong-catching-up.md)
+- [An undone retraction did not restore a pending hazard](undo-loses-pending-hazard.md)
 - [The undoing of an old correction's retraction did not reach robots](undone-correction-misses-history.md)
 - [The undo of a revocation never reached a robot whose only peer was revoked](undone-revocation-cuts-off-robot.md)
 - [A lost sole copy raised no alert if its record's head was destroyed](unidentified-loss-raises-no-alert.md)
