@@ -456,6 +456,25 @@ def test_a_subscriber_that_starts_during_a_hang_gets_no_open_mask(start_robot: C
     subscriber.check_returncode()
 
 
+@pytest.mark.xfail(raises=OpenMaskError, strict=True, reason="a dropped subscriber looks like one that has exited")
+def test_the_watchdog_waits_for_a_subscriber_that_was_dropped_before_a_stop(start_robot: Callable[..., Robot]) -> None:
+    robot = start_robot("rover")
+    robot.send_request(fix=[DATUM_LAT, DATUM_LON])
+    robot.wait_for_costs({(-150, 150): 0})
+    watchdog_pid = find_watchdog_pid(robot)
+    assert watchdog_pid
+    with ExitStack() as stack:
+        stack.callback(robot.peer.kill)
+        robot.peer.send_signal(signal.SIGSTOP)
+        # The middleware drops a silent subscriber after 20 s.
+        time.sleep(30)
+        robot.bridge.terminate()
+        robot.bridge.wait(TIMEOUT_S)
+    if not Path(f"/proc/{watchdog_pid}").exists():
+        raise OpenMaskError
+    os.kill(watchdog_pid, signal.SIGKILL)
+
+
 def test_the_mask_stays_closed_while_only_the_main_thread_hangs(start_robot: Callable[..., Robot]) -> None:
     # Python runs a signal handler in the main thread.
     source = (
