@@ -189,6 +189,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [An intent for a named area left out the hazards at its edge](edge-of-named-area-is-not-served.md)
 - [Two manifests with one number never met](equal-manifest-numbers.md)
 - [Equal values hid the newest scan](equal-values-hide-newest-scan.md)
+- [A mark seemed lost among 2,000 evicted corrections](evicted-mark-is-missing-after-repeat.md)
 - [An eviction cut a download short](eviction-cuts-download-short.md)
 - [A robot evicted a last copy while the news of its loss was on the link](eviction-precedes-announced-loss.md)
 - [The examples said "enter", and then listed only some hazards](example-omits-hazards.md)
