@@ -1,4 +1,4 @@
-# A station with a full table claims a history without a hazard that it has declined (open)
+# A station with a full table claimed a history without a hazard that it had declined
 
 Found by a developer, a model, who tested the [fix for deleted headers](full-station-table-hides-pending-hazard.md) on real processes.
 
@@ -8,6 +8,11 @@ With smaller stores and floods it said `lacks_history`, and without a flood it l
 **Cause, from the code.** Newer headers arrive first. The table is full before the hole's turn and declines it, so the station never lists it as pending.
 The larger station deletes nothing, and so publishes it only past half of its retention, after 4 to 5 days.
 
-**Fix.** One was drafted, and not built. A station would publish its limits by source in its archive summary, and the others would list their pending headers within those limits.
+**Fix.** A station publishes its limits by source in its archive summary, and the others list their pending headers within those limits, once a minute.
+The full station then has a gap, and says `lacks_history` for that ground until the payload arrives. On real processes, the case above failed without the fix and passed with it, in one run each.
 
-**Test.** `a_station_claims_no_history_where_its_full_table_declines_a_pending_header_of_another` in cairn-core's `headers/tests/pending.rs` is expected to fail.
+**Limit.** The gap appears only after both summaries have crossed, and needs a station of this release that has stored the header.
+
+**Cost.** About 20 bytes per declined source in a full station's summary.
+
+**Test.** `a_station_claims_no_history_where_its_full_table_declines_a_pending_header_of_another`, in cairn-core's `headers/tests/pending.rs`.

@@ -104,6 +104,10 @@ pub struct PendingHeaders {
     /// Empty if they would exceed the size limit of a station's list. `extent` may then cover several sources.
     #[prost(message, required, tag = "2")]
     pub aliases: EncodedAliasSet,
+    /// The entry names no header. It says that the station's full table declines those of `extent.source` up to
+    /// `extent.latest_at`, so the other stations list the pending ones.
+    #[prost(bool, tag = "3")]
+    pub is_declined: bool,
 }
 
 /// Returns the `since` that excludes those of `gaps` that can have a header which touches `tiles`, if there are any.

@@ -1,5 +1,5 @@
 //! A station's durable list of the pending headers that the ordinary exchange may not supply: old ones, and those that a
-//! table deletes. No archive can restore them, because their payloads have not arrived.
+//! table deletes or declines. No archive can restore them, because their payloads have not arrived.
 //!
 //! Stations publish their lists to each other. A listed header that the table lacks is a *gap*: the station requests it at
 //! any age, and claims no history for its zones. An alias leaves the list only when the station holds its payload.
@@ -16,8 +16,10 @@ use cairn_model::record::MAX_RECORD_BYTES;
 use cairn_model::zone::Zone;
 use prost::Message as _;
 
+use super::eviction::SourceLimits;
 use super::index::HeaderIndex;
 use super::rules::HeaderRules;
+use crate::timer::Timer;
 
 /// The sources share this many entries equally, and each has at least one. Beyond its share, a source's neighbouring
 /// entries are merged, so a gap covers more zones and capture times than it must.
@@ -26,6 +28,9 @@ const MAX_ENTRY_COUNT: usize = 256;
 const MAX_ZONE_COUNT: usize = 1024;
 /// Keeps a station's summary below the size limit of a record.
 const MAX_PUBLISHED_BYTES: usize = MAX_RECORD_BYTES / 2;
+/// Each of a table's limits adds about 20 bytes to that.
+const MAX_PUBLISHED_LIMIT_COUNT: usize = 16_384;
+const DECLINED_REVIEW_PERIOD_MS: i64 = 60_000;
 
 #[derive(Clone)]
 struct Entry {
@@ -67,7 +72,7 @@ impl Entry {
     }
 
     fn to_encoded(&self) -> PendingHeaders {
-        PendingHeaders { extent: self.extent.clone(), aliases: self.aliases.to_encoded() }
+        PendingHeaders { extent: self.extent.clone(), aliases: self.aliases.to_encoded(), is_declined: false }
     }
 }
 
@@ -129,6 +134,9 @@ pub struct PendingList {
     needs_check: bool,
     /// What each other station has published.
     station_lists: BTreeMap<NodeId, Vec<PendingHeaders>>,
+    /// The headers that [`Self::review_declined`] has made candidates.
+    reviewed: AliasSet,
+    declined_timer: Timer,
     /// The aliases of the unretracted `entries`.
     listed: AliasSet,
     published: Vec<PendingHeaders>,
@@ -171,7 +179,9 @@ impl PendingList {
         let unretracted = Vec::from_iter(self.entries.iter().filter(|entry| !is_retracted(&entry.extent, rules)));
         self.listed = AliasSet::new();
         unretracted.iter().for_each(|entry| self.listed.insert_all(&entry.aliases));
+        let limits = Vec::from_iter(self.published.extract_if(.., |entry| entry.is_declined));
         self.published = limit_published(unretracted.into_iter().map(Entry::to_encoded).collect());
+        self.published.extend(limits);
     }
 
     /// Lists the headers of `block` whose payloads the next check does not find.
@@ -195,6 +205,7 @@ impl PendingList {
             }
         }
         self.station_lists.insert(station, list);
+        self.declined_timer = Timer::default();
         true
     }
 
@@ -202,6 +213,36 @@ impl PendingList {
     pub fn remove_revoked_lists(&mut self, fleet: &Fleet) {
         self.station_lists
             .retain(|station, _| fleet.nodes.get(station.index()).is_none_or(|member| !member.is_revoked));
+    }
+
+    /// Publishes this table's `limits`, and lists the pending headers of `index` that another station's table declines.
+    /// `held` has some of this station's payloads.
+    pub fn review_declined(&mut self, index: &HeaderIndex, limits: &SourceLimits, held: &AliasSet, now: Timestamp) {
+        self.published.retain(|entry| !entry.is_declined);
+        self.published.extend(limits.iter().take(MAX_PUBLISHED_LIMIT_COUNT).filter_map(|(source, limit)| {
+            let extent = HeaderExtent { source: source.0.into(), latest_at: limit.speculative?, ..Default::default() };
+            Some(PendingHeaders { extent, is_declined: true, ..PendingHeaders::default() })
+        }));
+        if !self.declined_timer.poll(now, DECLINED_REVIEW_PERIOD_MS) {
+            return;
+        }
+        let mut declined_until = BTreeMap::new();
+        for PendingHeaders { extent, .. } in self.station_lists.values().flatten().filter(|entry| entry.is_declined) {
+            let until = declined_until.entry(extent.get_source()).or_insert(extent.latest_at);
+            *until = extent.latest_at.max(*until);
+        }
+        let previous = std::mem::take(&mut self.reviewed);
+        for stream in index.iter_streams() {
+            let Some(until) = declined_until.get(&stream.source()) else { continue };
+            for (key, block) in index.iter_range(stream, 0..u32::MAX).filter(|(_, it)| it.content.earliest_at <= *until)
+            {
+                let header_bits = block.content.get_header_bits();
+                self.reviewed.set_word(stream, key.index, header_bits);
+                if header_bits & !(held.get_word(stream, key.index) | previous.get_word(stream, key.index)) != 0 {
+                    self.add_block(key, block.content.clone());
+                }
+            }
+        }
     }
 
     pub fn request_check(&mut self) {
@@ -265,7 +306,11 @@ impl PendingList {
         let entries = self.entries.iter().chain(&self.candidate_entries);
         let lacking = entries.filter(|entry| !entry.aliases.difference(index.known()).is_empty());
         // Nothing shows that this station has the headers that another has had no space to name.
-        let unnamed = self.station_lists.values().flatten().filter(|entry| entry.aliases.streams.is_empty());
+        let unnamed = self
+            .station_lists
+            .values()
+            .flatten()
+            .filter(|entry| entry.aliases.streams.is_empty() && !entry.is_declined);
         let extents = lacking.map(|entry| &entry.extent).filter(|extent| !is_retracted(extent, rules));
         let gaps: Arc<[_]> = extents.chain(unnamed.map(|entry| &entry.extent)).cloned().collect();
         let has_changed = gaps != self.gaps;

@@ -496,6 +496,7 @@ impl HeaderTable {
     /// Lists, on a station, the pending headers that are past half of their retention. The other stations then hear of
     /// each before the exchange stops carrying it. `held` has some of the station's payloads.
     pub fn review_pending(&mut self, held: &AliasSet, rules: &HeaderRules, now: Timestamp) {
+        self.pending.review_declined(&self.index, &self.source_limits, held, now);
         let retention_ms = now - rules.get_retention_start(now);
         if self.pending_timer.poll(now, retention_ms / 8) {
             for (key, IndexedBlock { content, .. }) in self.index.iter_blocks() {

@@ -147,7 +147,6 @@ fn a_station_gets_an_old_pending_header_over_any_path_and_claims_no_history_ther
 }
 
 #[test]
-#[should_panic(expected = "the declined hole leaves no gap")]
 fn a_station_claims_no_history_where_its_full_table_declines_a_pending_header_of_another() {
     let mut fleet = TestFleet::new();
     fleet.set_capacity(SECOND_STATION, 2000);
@@ -166,6 +165,12 @@ fn a_station_claims_no_history_where_its_full_table_declines_a_pending_header_of
         fleet.run_seconds(5);
     }
     assert!(has_gap(&fleet, SECOND_STATION, 3), "the declined hole leaves no gap");
+    assert!(!has_gap(&fleet, SECOND_STATION, 1));
+    assert_eq!(fleet.get_node(STATION).exchange.gaps()[..], []);
+
+    fleet.store_payload(SECOND_STATION, hole, PayloadSource::Other);
+    fleet.run_seconds(40);
+    assert!(!has_gap(&fleet, SECOND_STATION, 3));
 }
 
 #[test]
