@@ -219,7 +219,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A full robot of 0.1.0 did not upgrade by itself](full-robot-of-first-release-cannot-upgrade.md)
 - [A full robot downloaded the same large payloads in every pass](full-robot-repeats-large-downloads.md)
 - [A full satellite refused or evicted the payloads that an intent names](full-satellite-delays-named-payloads.md)
-- [A station with a full table claims a history without a hazard that it has declined (open)](full-station-declines-pending-hazard.md)
+- [A station with a full table claimed a history without a hazard that it had declined](full-station-declines-pending-hazard.md)
 - [Some observations never reached a station while another stayed full](full-station-starves-relays.md)
 - [A station with a full table claimed a history that it had deleted](full-station-table-hides-pending-hazard.md)
 - [A full table stored headers that its next write deleted](full-table-flips-headers.md)
@@ -259,6 +259,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [An upload stopped after its first ranges, in every pass](lapse-drops-unoffered-ranges.md)
 - [A large table with CR line ends was refused as an unclosed quote](large-cr-table-is-refused.md)
 - [Large numbers in `properties` came back rounded](large-property-is-rounded.md)
+- [Two large uploads displace each other on a small satellite for ever (open)](large-uploads-displace-each-other.md)
 - [The last copy was evicted or not sent](last-copies.md)
 - [An upload that the second satellite lost never crossed a lasting crosslink again](lasting-crosslink-never-resends.md)
 - [A lasting link never reloaded what a satellite had evicted](lasting-link-never-reloads-satellite.md)

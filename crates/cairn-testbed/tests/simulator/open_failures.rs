@@ -30,6 +30,13 @@ fn observations_take_a_route_that_has_room_through_full_small_stores() {
     assert!(violation.is_none(), "observations are late although a route had room: {violation:?}");
 }
 
+#[test]
+#[should_panic(expected = "large observations are never saved")]
+fn large_observations_cross_a_satellite_that_has_space_for_only_one() {
+    let violation = find_violation("large-payloads", "custody never released");
+    assert!(violation.is_none(), "large observations are never saved: {violation:?}");
+}
+
 fn simulate_regression(name: &str, seed: u64) -> (Scenario, Simulation) {
     let scenario = Scenario::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/regressions").join(name)).unwrap();
     let options = SimulationOptions { seed, is_traced: true, ..Default::default() };
