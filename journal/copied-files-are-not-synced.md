@@ -9,6 +9,7 @@ were then empty, so it did not start. After a restore, the index and `store.json
 
 **Fix.** Each start syncs the files of the bundle, of the data directory and of `segments/`. One `syncfs` at every start would be simpler, but waits for all other programs' writes,
 so only a directory of over 64 files takes it. Files elsewhere, such as an API certificate, are not synced.
+The first form skipped symbolic links, so a linked `node.key` was still emptied. A tester of the fix, a model, showed that; links to a bundle's files are followed too.
 
 **Cost.** About 20 more syncs per start.
 

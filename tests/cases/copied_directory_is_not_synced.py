@@ -47,6 +47,9 @@ with Fleet(
     run_command("mount", "-o", "loop", image_path, bundle)
     try:
         run_command("cp", "-rT", f"{fleet.root}/fleet/bundles/robot-0", bundle)
+        os.mkdir(f"{bundle}/secrets")
+        os.rename(f"{bundle}/node.key", f"{bundle}/secrets/node.key")
+        os.symlink("secrets/node.key", f"{bundle}/node.key")
         check_power_loss("the installation")
         run_command("cp", "-a", "--sparse=always", f"{bundle}/data", f"{fleet.root}/robot-0.snapshot")
         fleet.restore_snapshot("robot-0")

@@ -10,6 +10,8 @@ use crate::segments::SEGMENT_DIRECTORY;
 
 /// Each sync can flush the device's cache, so a directory with more files takes one sync of its whole file system.
 const MAX_SYNCED_FILE_COUNT: usize = 64;
+/// Only symbolic links with these extensions are followed. Another may lead to an archive that hangs.
+const BUNDLE_EXTENSIONS: [&str; 4] = ["toml", "key", "crt", "records"];
 
 /// Syncs the files in `bundle_directory` and `data_directory`, and the segments. It enters no other subdirectory, because
 /// an archive that hangs may be mounted there. A failure is only logged, as a bundle may be read-only.
@@ -30,7 +32,10 @@ fn sync_directory_files(directory: &Path) -> io::Result<()> {
     let mut paths = Vec::new();
     for entry in fs::read_dir(directory)? {
         let entry = entry?;
-        paths.extend(entry.file_type()?.is_file().then(|| entry.path()));
+        let (file_type, path) = (entry.file_type()?, entry.path());
+        let has_bundle_extension =
+            BUNDLE_EXTENSIONS.iter().any(|extension| path.extension() == Some(extension.as_ref()));
+        paths.extend((file_type.is_file() || (file_type.is_symlink() && has_bundle_extension)).then_some(path));
     }
     let directory_file = File::open(directory)?;
     if paths.len() > MAX_SYNCED_FILE_COUNT {
