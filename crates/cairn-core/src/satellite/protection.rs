@@ -48,8 +48,14 @@ fn get_station_free_bytes(context: &Context, records: &RecordTable, station: Nod
         let heard_at = get_health(station).map_or(context.started_at, |health| health.received_at);
         !context.is_within_cycles(heard_at, RELAY_CYCLES)
     };
+    // Before a coming pass, silence shows nothing unless a recent pass should have brought a new record.
+    let horizon_ms = RELAY_CYCLES * context.cycle_ms();
+    let (from, until) = (context.now.saturating_sub(horizon_ms / 2), context.now.saturating_add(horizon_ms));
+    let mut passes = context.config.plan.iter_contacts(context.id(), from, until);
+    let first_pass = passes.find(|pass| pass.get_peer(context.id()) == station);
+    let is_overdue = first_pass.is_none_or(|pass| pass.end_at <= context.now);
     // If all stations are silent, the cause may be this satellite's own links or clock.
-    if is_silent(station) && !context.fleet().iter_role(Role::Station).all(is_silent) {
+    if is_overdue && is_silent(station) && !context.fleet().iter_role(Role::Station).all(is_silent) {
         return 0;
     }
     let health = get_health(station).and_then(|health| Health::decode(health.record.body()).ok());
@@ -80,8 +86,10 @@ struct Destination {
     station: NodeId,
     /// The time until the next contact. `None` if the station is not on this satellite's way.
     delay_ms: Option<i64>,
-    /// What it has receipted, has been sent in the present pass, or cannot take.
+    /// What it has receipted, or has been sent in the present pass.
     held: AliasSet,
+    /// The cache that exceeds `free_bytes`.
+    oversized: AliasSet,
     /// See [`get_station_free_bytes`].
     free_bytes: u64,
 }
@@ -164,19 +172,20 @@ impl Protection {
             let delay_ms = link.map(|_| 0).or(contact.map(|contact| (contact.start_at - context.now).max(0)));
             let mut held = ledger.collect_receipted(|author| author == station);
             let free_bytes = get_station_free_bytes(context, records, station);
+            let mut oversized = AliasSet::new();
             if free_bytes < inventory.capacity_bytes() {
-                let oversized =
+                let items =
                     inventory.iter_items(cache).filter(|item| get_allocated_bytes(item.size_bytes) > free_bytes);
-                held.extend(oversized.map(|item| item.alias));
+                oversized.extend(items.map(|item| item.alias));
             }
             let is_on_way = contacts.is_empty() || delay_ms.is_some();
             let missing = if is_on_way { &mut self.undelivered } else { &mut self.unreplicated };
-            missing.insert_all(&unsettled.difference(&held));
+            missing.insert_all(&unsettled.difference(&held).difference(&oversized));
             if let Some(link) = link {
                 held.insert_all(link.holdings());
             }
             let delay_ms = delay_ms.or(is_on_way.then_some(context.cycle_ms()));
-            self.destinations.push(Destination { station, delay_ms, held, free_bytes });
+            self.destinations.push(Destination { station, delay_ms, held, oversized, free_bytes });
         }
         self.destinations.sort_by_key(|destination| destination.delay_ms.unwrap_or(i64::MAX));
         let delivered = unsettled.difference(&self.undelivered);
@@ -214,13 +223,13 @@ impl Protection {
             sort_by_excess(context, needed, |victim| (victim.captured_at, victim.size_bytes));
         }
         if has_loss {
-            let count_holders = |alias| self.destinations.len() - self.iter_lacking(alias).count();
+            let count_holders = |alias| self.destinations.iter().filter(|it| it.held.contains(alias)).count();
             needed.sort_by_cached_key(|victim| count_holders(victim.alias) <= MAX_SCARCE_HOLDER_COUNT);
         }
     }
 
     fn iter_lacking(&self, alias: Alias) -> impl Iterator<Item = &Destination> {
-        self.destinations.iter().filter(move |destination| !destination.held.contains(alias))
+        self.destinations.iter().filter(move |it| !it.held.contains(alias) && !it.oversized.contains(alias))
     }
 
     pub fn get_tier(&self, alias: Alias) -> Tier {

@@ -2,6 +2,7 @@
 
 mod captures;
 mod clocks;
+mod uploads;
 
 use std::sync::Arc;
 

@@ -229,5 +229,3 @@ fn full_robot_admits_a_put_between_the_news_of_two_losses_and_the_first_receipt(
     let put_count = count_admitted_puts(&mut create_robot_with_cache_in_custody());
     assert!(put_count > 0, "a put is refused before the first receipt");
 }
-#[path = "uploads.rs"]
-mod uploads;

@@ -3,15 +3,23 @@
 use cairn_model::record_body::RelayRequest;
 
 use super::*;
+use crate::status::Health;
 
 #[test]
 fn upload_after_a_loss_evicts_a_needed_copy_with_three_receipts_before_one_with_two() {
     const FOURTH_STATION: NodeId = NodeId(6);
-    for scarce in [Vec::from_iter(0..10), Vec::from_iter(10..20)] {
+    const FULL_STATION: NodeId = NodeId(7);
+    for (scarce, has_full_station) in [(0..10, false), (10..20, false), (0..10, true), (10..20, true)] {
         let mut config = create_node(SATELLITE, ROBOT).config;
         let fourth = Member { name: "station-3".into(), role: Role::Station, is_revoked: false };
         Arc::make_mut(&mut config.fleet).nodes.push(fourth);
+        let fifth = Member { name: "station-4".into(), role: Role::Station, is_revoked: false };
+        Arc::make_mut(&mut config.fleet).nodes.extend(has_full_station.then_some(fifth));
         let mut satellite = configure_small_node(config, ROBOT);
+        if has_full_station {
+            let health = Health { used_bytes: 1000, capacity_bytes: 1000, ..Health::default() };
+            satellite.pass_record(ROBOT, &sign_record(RecordKind::HEALTH, 0, FULL_STATION, START as u64, &health));
+        }
         let stations = vec![FOURTH_STATION.0.into()];
         let request = RelayRequest { running_stations: stations.clone(), stations, ..RelayRequest::default() };
         satellite.pass_record(ROBOT, &sign_record(RecordKind::RELAY_REQUEST, 0, STATION, START as u64, &request));
