@@ -37,6 +37,27 @@ fn large_observations_cross_a_satellite_that_has_space_for_only_one() {
     assert!(violation.is_none(), "large observations are never saved: {violation:?}");
 }
 
+#[test]
+#[should_panic(expected = "a running station lacks saved observations")]
+fn saved_observations_reach_every_running_station_after_permanent_faults() {
+    let violation = find_violation("unreplicated", "not at every station");
+    assert!(violation.is_none(), "a running station lacks saved observations: {violation:?}");
+}
+
+#[test]
+#[should_panic(expected = "an intent is starved")]
+fn intent_is_served_after_permanent_faults() {
+    let violation = find_violation("starved-intents", "intent starved while the archive could serve it");
+    assert!(violation.is_none(), "an intent is starved: {violation:?}");
+}
+
+#[test]
+#[should_panic(expected = "a download starts late")]
+fn download_starts_within_20_seconds_under_combined_faults() {
+    let violation = find_violation("late-first-payloads", "first payload after 20 s");
+    assert!(violation.is_none(), "a download starts late: {violation:?}");
+}
+
 fn simulate_regression(name: &str, seed: u64) -> (Scenario, Simulation) {
     let scenario = Scenario::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/regressions").join(name)).unwrap();
     let options = SimulationOptions { seed, is_traced: true, ..Default::default() };
