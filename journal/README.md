@@ -281,6 +281,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [The manual contradicted itself in seventeen places](manual-contradictions.md)
 - [Many failing packs hid a later outage](many-failing-packs-hide-outage.md)
 - [A robot that could not write kept its claim after an undone retraction](marks-outlive-undone-retraction.md)
+- [Measuring release 0.4.0, and its open failures](measurements-0.4.0.md)
 - [A station that lost a segment file raised no alert](missing-segment-raises-no-alert.md)
 - [A mount hid the packs of a stopped station](mount-hides-packs-of-stopped-station.md)
 - [A named payload waits on a satellite that is full of relays (open)](named-payload-waits-behind-relays.md)

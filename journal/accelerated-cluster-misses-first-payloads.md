@@ -37,6 +37,9 @@ Whether the five had this cause is unknown.
 
 At 0.3 of the rate the download starts after 13.4 s, and at 0.22 after 19.6 s. Sending replies in packets of their own gained nothing, since the queue was ahead of them.
 
+**Still open.** The twelve hours ran again on 962c046, with these fixes, a raised CPU weight and a load average of up to about 120. The emulator's worst lag was 49 ms.
+One of 6,494 first payloads was late, a download after 21.5 s, and it was not traced. The scenario was generated once more, so this is not the same run as the one above.
+
 **Cost.** A pass's first upload stalls after its first byte until the demand has left. A link that is far slower than published idles for about one round trip. Links under 64 kbit/s carry about 0.7% less.
 The simulator has neither rule.
 

@@ -83,7 +83,7 @@ The regressions assert neither, so two tests in `open_failures.rs` do, and are e
 `observations_that_were_due_at_another_station_survive_the_wipes_of_every_station`.
 
 **Rule B stays open.** At run seeds 1 to 4, the 13 scenarios of `late-relays` are late in 37 of 52 runs, and 329626 in about one run of 15.
-`no-backbone` with generator seed 90417 has none late, both before these changes and after.
+`no-backbone` with generator seed 90417 has none late, both before these changes and after. That was a different scenario from the reported one, which came from the independent generator and [still has late observations](measurements-0.4.0.md).
 The causes that remain are in those scenarios' traces:
 
 | Scenario | Cause |
