@@ -83,7 +83,7 @@ pub fn get_release_directory(release: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/released").join(release)
 }
 
-pub const RELEASES: [&str; 3] = ["75d6e7e", "051559b", "4119570"];
+pub const RELEASES: [&str; 4] = ["75d6e7e", "051559b", "4119570", "6ddc201"];
 
 /// As [`copy_bundle`], for the first release.
 pub fn copy_released_bundle(node: &str, directory: &Path) -> PathBuf {
