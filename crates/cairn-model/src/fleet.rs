@@ -19,6 +19,8 @@ use crate::shape::{METRES_PER_DEGREE, Rasterizer, Shape};
 use crate::value::ValueModel;
 
 pub const MAX_NODE_COUNT: usize = 65_000;
+/// A saved observation is on two stations, so the state of all stations but one includes it.
+pub const DEFAULT_MAX_UNHEARD_STATIONS: usize = 1;
 
 /// An index into [`Fleet::nodes`]. Later manifests only append, so it is as stable as the node's name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -198,6 +200,10 @@ pub struct Fleet {
     pub retractions: Retractions,
     /// The newest header format that every node reads: 2 adds footprints and corrections, and 3 signed groups.
     pub header_format: u8,
+    /// A station claims completeness only through a time at which at most this many stations are unheard. At least 1.
+    pub max_unheard_stations: usize,
+    /// The number of the manifest that a node has decoded this from, or 0.
+    pub manifest_number: u64,
 }
 
 impl Fleet {

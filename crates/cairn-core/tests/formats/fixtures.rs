@@ -48,6 +48,8 @@ pub fn create_fleet() -> Arc<Fleet> {
         areas: Default::default(),
         retractions: Default::default(),
         header_format: 2,
+        max_unheard_stations: 1,
+        manifest_number: 0,
     })
 }
 

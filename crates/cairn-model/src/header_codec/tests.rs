@@ -33,6 +33,8 @@ pub fn create_fleet() -> Fleet {
         areas: Default::default(),
         retractions: Default::default(),
         header_format: GROUPED_HEADER_FORMAT,
+        max_unheard_stations: 1,
+        manifest_number: 0,
     }
 }
 

@@ -24,6 +24,8 @@ pub(crate) fn make_fleet() -> Fleet {
         areas: Default::default(),
         retractions: Default::default(),
         header_format: 1,
+        max_unheard_stations: 1,
+        manifest_number: 0,
     }
 }
 

@@ -223,7 +223,7 @@ impl Assembler {
 
 fn apply_manifest(pages: &mut HeldPages, keyring: &Keyring) -> Result<Fleet> {
     let manifest = pages.merge_manifest()?;
-    let fleet = manifest.to_fleet()?;
+    let fleet = Fleet { manifest_number: pages.get_manifest_pages().get_number(), ..manifest.to_fleet()? };
     keyring.set_members(manifest.members);
     Ok(fleet)
 }

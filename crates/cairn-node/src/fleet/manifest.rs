@@ -14,7 +14,7 @@ use std::collections::{HashMap, HashSet};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cairn_model::Timestamp;
-use cairn_model::fleet::{Area, Fleet, Member, NodeId, Retractions, Role};
+use cairn_model::fleet::{Area, DEFAULT_MAX_UNHEARD_STATIONS, Fleet, Member, NodeId, Retractions, Role};
 use cairn_model::grid::{Position, Resolution};
 use cairn_model::header_codec::GROUPED_HEADER_FORMAT;
 use cairn_model::observation::BASIC_HEADER_FORMAT;
@@ -68,6 +68,11 @@ struct SettingsPage {
     /// The newest header format that puts may use; 0, as in a manifest of the first release, means 1. It never falls.
     #[prost(uint32, tag = "10")]
     header_format: u32,
+    /// 0 means [`DEFAULT_MAX_UNHEARD_STATIONS`].
+    #[prost(uint32, tag = "11")]
+    max_unheard_stations: u32,
+    #[prost(uint64, tag = "12")]
+    max_unheard_number: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -305,7 +310,7 @@ impl Manifest {
         ensure!(cycle_ms > 0, "cycle_ms {cycle_ms} is not positive");
         let cell_resolution = u8::from(model.resolution).into();
         let header_format = GROUPED_HEADER_FORMAT.into();
-        let settings = SettingsPage { created_at, cycle_ms, cell_resolution, kinds: Vec::new(), header_format };
+        let settings = SettingsPage { created_at, cycle_ms, cell_resolution, header_format, ..SettingsPage::default() };
         let mut manifest = Self { settings, ..Self::default() };
         manifest.update_kinds(&model.kinds, 0)?;
         manifest.set_areas(&areas)?;
@@ -334,6 +339,25 @@ impl Manifest {
     /// Allows puts to use the header formats up to `header_format`.
     pub fn enable_header_format(&mut self, header_format: u8) {
         self.settings.header_format = self.settings.header_format.max(header_format.into());
+    }
+
+    /// Returns [`Fleet::max_unheard_stations`].
+    pub fn get_max_unheard_stations(&self) -> usize {
+        (self.settings.max_unheard_stations as usize).max(DEFAULT_MAX_UNHEARD_STATIONS)
+    }
+
+    pub fn set_max_unheard_stations(&mut self, count: usize, change_number: u64) -> Result<()> {
+        let station_count = self.to_fleet()?.iter_role(Role::Station).count();
+        let max_count = station_count.saturating_sub(1).max(DEFAULT_MAX_UNHEARD_STATIONS);
+        ensure!(
+            (DEFAULT_MAX_UNHEARD_STATIONS..=max_count).contains(&count),
+            "max_unheard_stations {count} is not between {DEFAULT_MAX_UNHEARD_STATIONS} and {max_count}, the limit for a \
+             fleet of {station_count} unrevoked stations"
+        );
+        if count != self.get_max_unheard_stations() {
+            (self.settings.max_unheard_stations, self.settings.max_unheard_number) = (count as u32, change_number);
+        }
+        Ok(())
     }
 
     pub fn set_areas(&mut self, areas: &[Area]) -> Result<()> {
@@ -459,6 +483,8 @@ impl Manifest {
             areas: self.areas.iter().map(|area| area.to_area(resolution)).collect(),
             retractions,
             header_format: self.get_header_format(),
+            max_unheard_stations: self.get_max_unheard_stations(),
+            manifest_number: 0,
         })
     }
 }

@@ -199,6 +199,11 @@ impl Operator {
         })
     }
 
+    /// Fails unless `count` is 1, or less than the number of unrevoked stations.
+    pub fn set_max_unheard_stations(&mut self, count: usize) -> Result<()> {
+        self.change_manifest(|manifest, number| manifest.set_max_unheard_stations(count, number))
+    }
+
     /// Adds or changes `kinds`, and replaces all areas if `areas` is given.
     pub fn update_settings(&mut self, kinds: &[Kind], areas: Option<&[Area]>) -> Result<()> {
         self.change_manifest(|manifest, number| {

@@ -120,6 +120,26 @@ fn nodes_lose_nothing_to_a_forced_backup_and_converge_after_a_pull() {
     }
 }
 
+#[test]
+fn max_unheard_stations_is_validated_and_survives_a_backup() {
+    let (base, mut operator) = create_fleet();
+    assert_error(operator.set_max_unheard_stations(2), "max_unheard_stations 2 is not between 1 and 1");
+    operator.add_nodes(["second", "third"].map(|name| build_enrolment(name, Role::Station)).into()).unwrap();
+    assert_error(operator.set_max_unheard_stations(0), "max_unheard_stations 0 is not between 1 and 2");
+    assert_eq!(operator.get_fleet().unwrap().max_unheard_stations, 1);
+    for count in [2, 1] {
+        let (backup_directory, mut backup) = copy_directory(base.path());
+        operator.set_max_unheard_stations(count).unwrap();
+        (2..5).for_each(|variant| make_change(&mut backup, 5, variant));
+        assert_error(backup.check_descent(&merge_records(operator.list_records())), "change max_unheard_stations");
+        let node_pages = merge_records([operator.list_records(), backup.list_records()].concat());
+        assert_eq!(node_pages.to_manifest().unwrap().get_max_unheard_stations(), count);
+        drop(backup);
+        let (pulled, _) = Operator::pull_records(backup_directory.path(), operator.list_records()).unwrap();
+        assert_eq!(pulled.get_fleet().unwrap().max_unheard_stations, count);
+    }
+}
+
 /// Returns the pages of a node that has received `records`.
 fn merge_records(records: impl IntoIterator<Item = Record>) -> HeldPages {
     let mut pages: HeldPages = records.into_iter().collect();

@@ -115,6 +115,8 @@ impl Scenario {
             areas: self.areas.iter().cloned().collect(),
             retractions: Retractions::default(),
             header_format: cairn_model::header_codec::GROUPED_HEADER_FORMAT,
+            max_unheard_stations: cairn_model::fleet::DEFAULT_MAX_UNHEARD_STATIONS,
+            manifest_number: 0,
         }
     }
 

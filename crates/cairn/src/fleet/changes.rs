@@ -57,6 +57,11 @@ pub enum Change {
     Retract(RetractArguments),
     /// Add or change kinds, or replace the areas
     Update(SettingsFiles),
+    /// Set how many stations may be silent before the others stop claiming completeness
+    SetMaxUnheardStations {
+        /// The default of 1 covers every saved hazard. With more, a check can pass without one that only silent stations hold
+        count: usize,
+    },
     /// Allow puts with a line, a polygon or supersedes; lists the nodes that a station knows to lack that release
     EnableFootprints(HeaderFormatArguments),
     /// Let robots sign several headers at once, which release 0.2.0 cannot verify; includes enable-footprints
@@ -110,6 +115,7 @@ fn apply_change(operator: &mut Operator, change: Change) -> Result<()> {
             check_addresses(operator, [(name.as_str(), &address)])?;
             operator.set_address(&name, address)
         }
+        Change::SetMaxUnheardStations { count } => operator.set_max_unheard_stations(count),
         Change::Retract(arguments) => retract_observations(operator, arguments),
         Change::EnableFootprints(arguments) => enable_header_format(operator, EXTENDED_HEADER_FORMAT, arguments),
         Change::EnableHeaderGroups(arguments) => enable_header_format(operator, GROUPED_HEADER_FORMAT, arguments),

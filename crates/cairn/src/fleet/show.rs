@@ -52,6 +52,7 @@ struct ManifestView {
     cycle_s: f64,
     cell_resolution: u8,
     header_format: u8,
+    max_unheard_stations: usize,
     nodes: Vec<NodeView>,
     kinds: Vec<KindView>,
     retractions: Vec<String>,
@@ -100,6 +101,7 @@ impl ManifestView {
             cycle_s: fleet.cycle_ms as f64 / 1000.0,
             cell_resolution: fleet.model.resolution.into(),
             header_format: fleet.header_format,
+            max_unheard_stations: fleet.max_unheard_stations,
             nodes: nodes.collect(),
             kinds: kinds.collect(),
             retractions: manifest.iter_retracted().map(|target| manifest.describe_retraction(target)).collect(),
@@ -114,6 +116,7 @@ impl ManifestView {
             ("cycle", format!("{} s", self.cycle_s)),
             ("cell resolution", self.cell_resolution.to_string()),
             ("header format", self.header_format.to_string()),
+            ("max unheard stations", self.max_unheard_stations.to_string()),
             ("areas", self.areas.len().to_string()),
         ]);
         let nodes = self.nodes.iter().map(|node| {

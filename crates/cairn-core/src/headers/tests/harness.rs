@@ -57,6 +57,8 @@ fn create_manifest() -> Fleet {
         areas: Default::default(),
         retractions: Default::default(),
         header_format: GROUPED_HEADER_FORMAT,
+        max_unheard_stations: 1,
+        manifest_number: 0,
     }
 }
 

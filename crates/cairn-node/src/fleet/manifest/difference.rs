@@ -34,6 +34,10 @@ impl Manifest {
         if header_format != next_header_format {
             changes.push(format!("change the newest header format from {header_format} to {next_header_format}"));
         }
+        let (count, next_count) = (self.get_max_unheard_stations(), next.get_max_unheard_stations());
+        if count != next_count {
+            changes.push(format!("change max_unheard_stations from {count} to {next_count}"));
+        }
         for entry in &next.settings.kinds {
             let (name, values) = (&entry.name, describe_kind(entry));
             match self.settings.kinds.iter().find(|previous| previous.name == *name) {

@@ -4,6 +4,7 @@
 //! last change. The merge of two manifests therefore has every entry of either, each with its later value. A manifest
 //! *descends* from another if merging the other into it changes nothing. Areas are replaced as a whole, and not merged.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 
 use anyhow::Result;
@@ -187,6 +188,13 @@ impl SettingsPage {
     fn merge_settings(&mut self, other: Self, precedence: Precedence) -> bool {
         let mut is_changed = other.header_format > self.header_format;
         self.header_format = self.header_format.max(other.header_format);
+        // Equal numbers select the lower count, which is the stricter one.
+        let rank = |page: &Self| (page.max_unheard_number, Reverse(page.max_unheard_stations));
+        if rank(&other) > rank(self) {
+            (self.max_unheard_stations, self.max_unheard_number) =
+                (other.max_unheard_stations, other.max_unheard_number);
+            is_changed = true;
+        }
         let mut lacks_kind = false;
         for entry in &other.kinds {
             let mut own = self.kinds.iter_mut().find(|own| own.name == entry.name);
