@@ -7,38 +7,72 @@
 groups:
   - name: cairn
     rules:
+      # A station without links cannot see that its clock is slow. Ages and remaining times are therefore judged by the
+      # station's clock or by Prometheus's, whichever is later.
+      - record: cairn:clock_lag_seconds
+        expr: clamp_min(timestamp(cairn_time_seconds) - cairn_time_seconds, 0)
+
+      - record: cairn:report_age_seconds
+        expr: >
+          cairn_fleet_report_age_seconds + on (instance) group_left cairn:clock_lag_seconds
+          or cairn_fleet_report_age_seconds
+
       - record: cairn:outdated_report
         expr: >
-          cairn_fleet_report_age_seconds > on (node) group_left
-          min by (node) (cairn_fleet_report_age_seconds and cairn_fleet_capacity_bytes)
+          cairn:report_age_seconds > on (node) group_left
+          min by (node) (cairn:report_age_seconds and cairn_fleet_capacity_bytes)
 
       - alert: CairnNodeSilent
-        expr: min by (node, role) (cairn_fleet_report_age_seconds) > 3 * 3600
+        expr: min by (node, role) (cairn:report_age_seconds) > 3 * 3600
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "No station has a report of {{ $labels.node }} from the last 3 hours."
 
-      # The station's own report is one of the two.
-      - record: cairn:linked_station
-        expr: count by (instance) (cairn_fleet_report_age_seconds{role="station"} < 2 * 3600) >= 2
+      - record: cairn:waiting_observations
+        expr: >
+          sum(cairn_unsaved_observations
+          or cairn_fleet_backlog_observations{role="robot"} unless on (instance, node) cairn:outdated_report)
 
-      # Only the highest count is progress: that of a station which refills its disk also rises.
-      # The highest count of the linked stations is too, because the leading station may be cut off.
-      # A wipe or revocation can lower the highest count, which then makes progress from its minimum.
+      # A robot releases an observation once any two stations have it, so this holds for a split fleet too.
+      - record: cairn:release_timestamp_seconds
+        expr: >
+          time() - min(cairn_fleet_release_age_seconds + on (instance) group_left cairn:clock_lag_seconds)
+
+      # Robots of 0.4.0 and earlier report no releases. Once none has a backlog, these two records are empty.
+      - record: cairn:backlog_without_counter
+        expr: >
+          max_over_time(cairn_fleet_backlog_observations{role="robot"}[2h]) > 0
+          unless on (node) cairn_fleet_released_total
+
+      # Progress is then a backlog that has fallen between two recent reports, other than by a wipe of the robot, or a
+      # rise of the highest count among the stations that hear another. A station's own report is one of the two.
+      - record: cairn:progress_without_counter
+        expr: >
+          count(resets(cairn_fleet_backlog_observations{role="robot"}[2h]) > 0
+          and max_over_time(cairn:report_age_seconds[2h]) < 2 * 3600
+          and cairn_fleet_observations >= cairn:backlog_without_counter)
+          or max(cairn_saved_observations and on (instance)
+          count by (instance) (cairn:report_age_seconds{role="station"} < 2 * 3600) >= 2)
+          > max(cairn_saved_observations offset 2h and on (instance)
+          count by (instance) (cairn:report_age_seconds{role="station"} < 2 * 3600) >= 2)
+          and on () cairn:backlog_without_counter
+
+      # Robots release nothing while stations save again what a wipe or revocation has left at one of them, and report
+      # late. So a rise of the highest count is progress too, after a fall from its minimum. Any other count also rises
+      # when a station refills its disk.
       - alert: CairnNothingSaved
         expr: >
-          max(cairn_saved_observations) <= max(cairn_saved_observations offset 2h and cairn_saved_observations)
-          and sum(cairn_unsaved_observations
-          or cairn_fleet_backlog_observations{role="robot"} unless on (instance, node) cairn:outdated_report) > 0
-          unless max(cairn_saved_observations and on (instance) cairn:linked_station)
-          > max(cairn_saved_observations offset 2h and on (instance) cairn:linked_station)
+          min_over_time(cairn:waiting_observations[2h]) > 0
+          and max(cairn_saved_observations) <= max(cairn_saved_observations offset 2h and cairn_saved_observations)
           unless (max(cairn_saved_observations) < max(cairn_saved_observations offset 2h and cairn_saved_observations))
           > min_over_time(max(cairn_saved_observations)[2h:])
+          unless max_over_time(cairn:release_timestamp_seconds[2h]) > time() - 2 * 3600
+          unless cairn:progress_without_counter
         for: 5m
         labels: { severity: critical }
         annotations:
-          summary: "Observations are waiting, and none has reached two stations for 2 hours."
+          summary: "Observations have been waiting for 2 hours, and none has reached two stations."
 
       - alert: CairnDiskFilling
         expr: >
@@ -72,7 +106,8 @@ groups:
 
       - alert: CairnPlanExpiring
         expr: >
-          min(max by (node) (cairn_fleet_plan_remaining_seconds
+          min(max by (node) ((cairn_fleet_plan_remaining_seconds - on (instance) group_left cairn:clock_lag_seconds
+          or cairn_fleet_plan_remaining_seconds)
           unless on (instance) cairn_plan_number < scalar(max(cairn_plan_number))))
           < 48 * 3600 or min(cairn_plan_number) == 0
         for: 5m
@@ -94,18 +129,22 @@ groups:
           summary: "{{ $labels.node }} has lost the only copy of unsaved observations to corruption."
 
       - alert: CairnClockWrong
-        expr: min by (node, role) (abs(cairn_fleet_clock_error_seconds) unless on (instance, node) cairn:outdated_report) > 120
+        expr: >
+          min by (node, role) (abs(cairn_fleet_clock_error_seconds) unless on (instance, node) cairn:outdated_report) > 120
+          or last_over_time(cairn:clock_lag_seconds[10m]) > 120
         for: 30m
         labels: { severity: warning }
         annotations:
-          summary: "The clock of {{ $labels.node }} differs from its peers' by over 2 minutes."
+          summary: >-
+            The clock of {{ if $labels.node }}{{ $labels.node }} differs from its peers'
+            {{- else }}{{ $labels.instance }} is behind that of Prometheus{{ end }} by over 2 minutes.
 
       - alert: CairnArchiveFailing
         expr: last_over_time(cairn_archive_failing[10m]) == 1
         for: 15m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} cannot use all of its object store. Its receipts count until you declare a loss."
+          summary: "{{ $labels.instance }} cannot use all of its object store. Its receipts for the affected payloads are void until it can read them."
 
       - alert: CairnArchiveUnverified
         expr: last_over_time(cairn_archive_check_age_seconds[10m]) > last_over_time(cairn_archive_scrub_period_seconds[10m])
@@ -124,7 +163,7 @@ groups:
           summary: "{{ $labels.instance }} has found damaged or missing payloads or packs. Check its disk and its bucket's lifecycle rules."
 
       - alert: CairnCertificateExpiring
-        expr: cairn_certificate_remaining_seconds < 21 * 86400
+        expr: (cairn_certificate_remaining_seconds - cairn:clock_lag_seconds or cairn_certificate_remaining_seconds) < 21 * 86400
         labels: { severity: warning }
         annotations:
           summary: "The API certificate of {{ $labels.instance }} expires within 21 days."

@@ -50,6 +50,7 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [Decisions in the HTTP API](http-api.md)
 - [Close the connection that uses its share least](slow-clients.md)
 - [Export and STAC](archive-access.md)
+- [Alerts use the robots' releases and Prometheus's clock](alerts-use-releases-and-prometheus-clock.md)
 
 ## The planner
 
@@ -151,7 +152,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [Coverage counted no hazard while the answer listed one](coverage-omits-listed-hazard.md)
 - [An area with hazards was grey, as if never observed](coverage-omits-pending-hazards.md)
 - [A stray quote or a digit group changed a plan without a word](csv-misread-silently.md)
-- [A cut-off station with the most observations raised a false alert (partly open)](cut-off-leader-raises-nothing-saved.md)
+- [A cut-off station with the most observations raised a false alert](cut-off-leader-raises-nothing-saved.md)
 - [A deleted pack, or damage before a restart, raised no alert](damage-raises-no-alert.md)
 - [The first download of a damaged local copy got 404, although its pack was intact](damaged-local-copy-gives-404.md)
 - [Two damaged packs restarted a station for ever](damaged-packs-restart-station.md)
@@ -427,7 +428,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [Records did not cross between stations that a satellite passes cycles apart](slow-carrier-drops-station-records.md)
 - [A repeated put got 503 from a healthy but slow disk](slow-disk-fails-repeated-put.md)
 - [A cut-off station with a slow clock hid a dead robot](slow-station-hides-silent-node.md)
-- [A station with a slow clock and no links understates ages (open)](slow-station-understates-report-age.md)
+- [A station with a slow clock and no links understates ages](slow-station-understates-report-age.md)
 - [A slow upload timed out while it progressed](slow-upload-times-out.md)
 - [An inventory of 1.8 KB exhausted a station's memory](small-inventory-exhausts-memory.md)
 - [STAC returned the complement of a polygon](stac-intersects-returns-complement.md)

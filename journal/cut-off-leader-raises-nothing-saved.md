@@ -1,4 +1,4 @@
-# A cut-off station with the most observations raised a false alert (partly open)
+# A cut-off station with the most observations raised a false alert
 
 Named by the author of [the rule](refill-hides-nothing-saved.md), and shown with promtool on written series by a tester of the fix; both are models. `CairnNothingSaved` fired while stations that lagged went on saving.
 
@@ -10,5 +10,5 @@ Named by the author of [the rule](refill-hides-nothing-saved.md), and shown with
 
 **Cost.** While the leader is cut off, copies of old observations among the others count as progress.
 
-**Open.** It still fires if the leader keeps a link to another cut-off station, or until its reports are 2 hours old. Judging each station by those that it hears was rejected, because old reports would let a refill hide the alert.
-`test_saving_in_one_part_of_a_split_fleet_raises_no_alert` in tests/test_alerts.py is expected to fail.
+**Left open then.** It still fired if the leader keeps a link to another cut-off station, or until its reports are 2 hours old. Judging each station by those that it hears was rejected, because old reports would let a refill hide the alert.
+Since 0.5.0 the rules use [the robots' releases and Prometheus's clock](alerts-use-releases-and-prometheus-clock.md).

@@ -237,3 +237,121 @@ tests:
           - { labels: '{alertname="CairnPayloadsDamaged",instance="packs"}', value: 1 }
           - { labels: '{alertname="CairnPayloadsDamaged",instance="restarted"}', value: 1 }
       - { expr: ALERTS, eval_time: 27h, exp_samples: [] }
+
+  - name: a slow station delays no alert about reports, plans or certificates
+    interval: 5m
+    input_series:
+      - { series: 'cairn_time_seconds{instance="north"}', values: -14400+300x72 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="north",node="rover",role="robot"}', values: 0+300x72 }
+      - { series: 'cairn_fleet_plan_remaining_seconds{instance="north",node="rover",role="robot"}', values: 180000-300x72 }
+      - { series: 'cairn_certificate_remaining_seconds{instance="north"}', values: 1820000-300x72 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - { labels: '{alertname="CairnCertificateExpiring"}', value: 1 }
+          - { labels: '{alertname="CairnClockWrong"}', value: 1 }
+          - { labels: '{alertname="CairnNodeSilent"}', value: 1 }
+          - { labels: '{alertname="CairnPlanExpiring"}', value: 1 }
+
+  - name: a slow station's old report is not the newest
+    interval: 5m
+    input_series:
+      - { series: 'cairn_time_seconds{instance="north"}', values: -14400+300x72 }
+      - { series: 'cairn_time_seconds{instance="south"}', values: 0+300x72 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="north",node="rover",role="robot"}', values: 0+300x72 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="south",node="rover",role="robot"}', values: 3000x72 }
+      - { series: 'cairn_fleet_capacity_bytes{instance="north",node="rover",role="robot"}', values: 100x72 }
+      - { series: 'cairn_fleet_capacity_bytes{instance="south",node="rover",role="robot"}', values: 100x72 }
+      - { series: 'cairn_fleet_free_bytes{instance="north",node="rover",role="robot"}', values: 90x72 }
+      - { series: 'cairn_fleet_free_bytes{instance="south",node="rover",role="robot"}', values: 1x72 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - { labels: '{alertname="CairnClockWrong"}', value: 1 }
+          - { labels: '{alertname="CairnDiskFilling"}', value: 1 }
+
+  - name: releases in one part of a split fleet are progress, also if restarts repeat or reset the count
+    interval: 5m
+    input_series:
+      - { series: 'cairn_time_seconds{instance="south"}', values: 0+300x72 }
+      - { series: 'cairn_saved_observations{instance="north"}', values: 1000x72 }
+      - { series: 'cairn_saved_observations{instance="south"}', values: 0+10x72 }
+      - { series: 'cairn_fleet_backlog_observations{instance="south",node="rover",role="robot"}', values: 5x72 }
+      - { series: 'cairn_fleet_released_total{instance="south",node="rover",role="robot"}', values: 5x24 0x6 5x40 }
+      - { series: 'cairn_fleet_release_age_seconds{instance="south",node="rover",role="robot"}', values: 1800x24 stale _x6 1800x40 }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[6h])', eval_time: 6h, exp_samples: [] }
+
+  - name: the alert follows the last release by 2 hours, although a wiped station refills and gets old reports
+    interval: 5m
+    input_series:
+      - { series: 'cairn_time_seconds{instance="south"}', values: 0+300x72 }
+      - { series: 'cairn_saved_observations{instance="north"}', values: 1000x72 }
+      - { series: 'cairn_saved_observations{instance="south"}', values: 0+10x72 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="south",node="south",role="station"}', values: 0x72 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="south",node="west",role="station"}', values: 60x72 }
+      - { series: 'cairn_fleet_backlog_observations{instance="south",node="rover",role="robot"}', values: 5x72 }
+      - { series: 'cairn_fleet_released_total{instance="south",node="rover",role="robot"}', values: _x20 3x4 9x47 }
+      - { series: 'cairn_fleet_release_age_seconds{instance="south",node="rover",role="robot"}', values: _x20 9000+300x4 3900+300x47 }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[180m])', eval_time: 180m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 190m
+        exp_samples:
+          - { labels: '{alertname="CairnNothingSaved"}', value: 1 }
+
+  - name: a slow station does not make an old release recent
+    interval: 5m
+    input_series:
+      - { series: 'cairn_time_seconds{instance="south"}', values: -7200+300x72 }
+      - { series: 'cairn_saved_observations{instance="south"}', values: 5x72 }
+      - { series: 'cairn_fleet_backlog_observations{instance="south",node="rover",role="robot"}', values: 5x72 }
+      - { series: 'cairn_fleet_released_total{instance="south",node="rover",role="robot"}', values: 9x72 }
+      - { series: 'cairn_fleet_release_age_seconds{instance="south",node="rover",role="robot"}', values: _x12 0+300x60 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 130m
+        exp_samples:
+          - { labels: '{alertname="CairnClockWrong"}', value: 1 }
+          - { labels: '{alertname="CairnNothingSaved"}', value: 1 }
+
+  - name: a falling backlog is progress on a robot without the counter
+    interval: 5m
+    input_series:
+      - { series: 'cairn_time_seconds{instance="south"}', values: 0+300x72 }
+      - { series: 'cairn_saved_observations{instance="north"}', values: 1000x72 }
+      - { series: 'cairn_saved_observations{instance="south"}', values: 0+10x72 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="south",node="rover",role="robot"}', values: 1800x72 }
+      - { series: 'cairn_fleet_observations{instance="south",node="rover",role="robot"}', values: 100x72 }
+      - { series: 'cairn_fleet_backlog_observations{instance="south",node="rover",role="robot"}', values: 9x11 5x11 9x5 4x11 8x5 6x24 }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[6h])', eval_time: 6h, exp_samples: [] }
+
+  - name: a wipe of a robot without the counter is no progress
+    interval: 5m
+    input_series:
+      - { series: 'cairn_time_seconds{instance="south"}', values: 0+300x72 }
+      - { series: 'cairn_saved_observations{instance="north"}', values: 1000x72 }
+      - { series: 'cairn_saved_observations{instance="south"}', values: 0+10x72 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="south",node="rover",role="robot"}', values: 1800x72 }
+      - { series: 'cairn_fleet_observations{instance="south",node="rover",role="robot"}', values: 100x20 2x51 }
+      - { series: 'cairn_fleet_backlog_observations{instance="south",node="rover",role="robot"}', values: 9x20 2x51 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 150m
+        exp_samples:
+          - { labels: '{alertname="CairnNothingSaved"}', value: 1 }
+
+  - name: the first captures after an idle period have 2 hours to be saved
+    interval: 5m
+    input_series:
+      - { series: 'cairn_saved_observations{instance="south"}', values: 5x72 }
+      - { series: 'cairn_fleet_backlog_observations{instance="south",node="rover",role="robot"}', values: 0x35 5x36 }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[295m])', eval_time: 295m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 305m
+        exp_samples:
+          - { labels: '{alertname="CairnNothingSaved"}', value: 1 }

@@ -67,7 +67,9 @@ def convert_to_series(scrapes: dict[str, list[Scrape]], start_s: float, step_cou
             scrape = [history[0], *(scrape for scrape in history if float(scrape["cairn_time_seconds"]) <= time_s)][-1]
             for series, value in scrape.items():
                 name, _, labels = series.partition("{")
-                values[f'{name}{{instance="{instance}",{labels or "}"}'][step] = value
+                # promtool's clock starts at 0.
+                sample = f"{float(value) - start_s:f}" if name == "cairn_time_seconds" else value
+                values[f'{name}{{instance="{instance}",{labels or "}"}'][step] = sample
     return [{"series": series, "values": " ".join(row)} for series, row in values.items()]
 
 
@@ -89,24 +91,27 @@ def test_the_rules_pass_their_unit_tests() -> None:
     subprocess.run(["promtool", "test", "rules", REPOSITORY / "tests/alerts_test.yml"], check=True)
 
 
-@pytest.mark.parametrize(
-    "leading_count",
-    [
-        0,
-        pytest.param(
-            1000,
-            marks=pytest.mark.xfail(
-                raises=subprocess.CalledProcessError, strict=True, reason="only the highest count is progress"
-            ),
-        ),
-    ],
-)
-def test_saving_in_one_part_of_a_split_fleet_raises_no_alert(leading_count: int, tmp_path: Path) -> None:
+@pytest.mark.parametrize("leading_count", [0, 1000])
+@pytest.mark.parametrize("has_counter", [True, False])
+def test_saving_in_one_part_of_a_split_fleet_raises_no_alert(
+    leading_count: int, has_counter: bool, tmp_path: Path
+) -> None:
+    """Without the robot's reports, these series would equal those of a refill, which must raise the alert."""
+    rover = '{instance="south",node="rover",role="robot"}'
     values = {
+        'cairn_time_seconds{instance="south"}': f"0+{STEP_S}x48",
         'cairn_saved_observations{instance="north"}': f"{leading_count}x48",
         'cairn_saved_observations{instance="south"}': "0+10x48",
         'cairn_unsaved_observations{instance="south"}': "5x48",
+        f"cairn_fleet_report_age_seconds{rover}": "1800x48",
+        f"cairn_fleet_observations{rover}": "100+10x48",
+        f"cairn_fleet_backlog_observations{rover}": "5x48" if has_counter else "9x5 5x5 " * 4 + "9",
     }
+    if has_counter:
+        values |= {
+            f"cairn_fleet_released_total{rover}": "0+10x48",
+            f"cairn_fleet_release_age_seconds{rover}": "1800x48",
+        }
     for instance, node in [("north", "north"), ("north", "east"), ("south", "south"), ("south", "west")]:
         values[f'cairn_fleet_report_age_seconds{{instance="{instance}",node="{node}",role="station"}}'] = "0x48"
     check_alerts([{"series": series, "values": row} for series, row in values.items()], 3 * HOUR_S, [], tmp_path)
@@ -123,6 +128,9 @@ def test_each_condition_fires_its_alert(tmp_path: Path) -> None:
         rover.put_observation(b"saved", kind="scan", lat=68, lon=-150, captured_at=START)
         wait_until(lambda: float(scrape_metrics(north)["cairn_saved_observations"]) == 1)
         wait_until(lambda: sum(series.startswith("cairn_fleet_free_bytes") for series in scrape_metrics(north)) == 5)
+        released = 'cairn_fleet_released_total{node="rover",role="robot"}'
+        wait_until(lambda: scrape_metrics(north).get(released) == "1")
+        assert 'cairn_fleet_release_age_seconds{node="rover",role="robot"}' in scrape_metrics(north)
         paths = [f"{nodes[name].url}/{path}" for name in ["rover", "island"] for path in ["healthz", "readyz"]]
         assert [httpx.get(path).status_code for path in paths] == [200, 200, 200, 503]
 

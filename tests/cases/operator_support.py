@@ -215,8 +215,10 @@ class Deployment(contextlib.AbstractContextManager):
         return self.send_request(name, "GET", "/metrics")[1].decode()
 
 
-def list_firing_alerts(metrics_text):
-    """Return the (alert name, node label) pairs of $CAIRN_SOURCE/deploy/alerts.yml that fire if a station shows these samples for an hour. Needs promtool."""
+def list_firing_alerts(metrics_text, scraped_at_s=None):
+    """Return the (alert name, node label) pairs of $CAIRN_SOURCE/deploy/alerts.yml that fire if a station shows these samples for an hour. Needs promtool.
+
+    `scraped_at_s` is Prometheus's time of the scrape. Without it, the station's clock is never behind."""
     require_setup(
         shutil.which("promtool") and os.environ.get("CAIRN_SOURCE"), "promtool, and the checkout in CAIRN_SOURCE"
     )
@@ -224,8 +226,12 @@ def list_firing_alerts(metrics_text):
     series = [
         {"series": f'{name}{{instance="station",job="cairn",{labels}}}', "values": f"{float(value):f}+0x60"}
         for name, labels, value in samples
-        if "http_request" not in name
+        if "http_request" not in name and name != "cairn_time_seconds"
     ]
+    if scraped_at_s:
+        station_time_s = next(float(value) for name, _, value in samples if name == "cairn_time_seconds")
+        values = f"{station_time_s - scraped_at_s:f}+60x60"
+        series.append({"series": 'cairn_time_seconds{instance="station",job="cairn"}', "values": values})
     query = {"expr": 'count by (alertname, node) (ALERTS{alertstate="firing"})', "eval_time": "60m", "exp_samples": []}
     test = {
         "rule_files": [os.path.abspath(f"{os.environ['CAIRN_SOURCE']}/deploy/alerts.yml")],

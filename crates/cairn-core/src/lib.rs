@@ -43,6 +43,7 @@ mod planner;
 mod records;
 mod relay_offers;
 mod relay_order;
+mod release_tracker;
 mod robot;
 mod robot_relay;
 mod role;

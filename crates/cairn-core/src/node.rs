@@ -23,6 +23,7 @@ use crate::inventory::StoredRange;
 use crate::persistence::EntryKey;
 use crate::progress::Outlook;
 use crate::records::spec::is_authentic;
+use crate::release_tracker::ReleaseTracker;
 use crate::robot::Robot;
 use crate::role::{InventoryChange, Request, RoleHandler};
 use crate::satellite::Satellite;
@@ -55,6 +56,7 @@ pub struct Node {
     health_timer: Timer,
     /// Whether the clock differed from the peers' in the last health record.
     has_reported_clock_difference: bool,
+    release_tracker: ReleaseTracker,
     driver_report: Option<DriverReport>,
     has_unlisted_peers: bool,
 }
@@ -85,6 +87,7 @@ impl Node {
             maintenance_timer: Timer::default(),
             health_timer: Timer::default(),
             has_reported_clock_difference: false,
+            release_tracker: ReleaseTracker::default(),
             driver_report: None,
             has_unlisted_peers: false,
         }
@@ -309,7 +312,9 @@ impl Node {
 
     /// Returns what a health record would say now.
     pub fn build_health(&self) -> Health {
-        views::build_health(&self.services, &*self.role, self.driver_report)
+        let releases = (self.services.context.role == Role::Robot).then(|| self.release_tracker.get_releases());
+        let driver_report = self.driver_report.map(|report| DriverReport { releases, ..report });
+        views::build_health(&self.services, &*self.role, driver_report)
     }
 
     pub fn list_fleet_health(&self) -> Vec<ReceivedHealth> {
@@ -360,6 +365,9 @@ impl Node {
         Self::follow_clock_and_position(services, &mut *self.role);
         self.role.handle_tick(services);
         headers::handle_tick(services, &mut *self.role);
+        if services.context.role == Role::Robot {
+            self.release_tracker.update_count(now, services.counters.released_count);
+        }
         if !services.links.is_empty() {
             self.publish_health();
         }
@@ -386,8 +394,10 @@ impl Node {
         // The record of a link's opening precedes the peer's clock reading, and the pass may end before the next is due.
         let has_clock_difference =
             self.driver_report.and(self.get_clock_comparison()).is_some_and(|comparison| comparison.difference_ms != 0);
-        let is_due = self.health_timer.poll(self.services.context.now, HEALTH_PERIOD_MS);
-        if is_due || (has_clock_difference && !self.has_reported_clock_difference) {
+        let now = self.services.context.now;
+        let has_new_releases = self.driver_report.is_some() && self.release_tracker.poll_report(now, HEALTH_PERIOD_MS);
+        let is_due = self.health_timer.poll(now, HEALTH_PERIOD_MS);
+        if is_due || has_new_releases || (has_clock_difference && !self.has_reported_clock_difference) {
             self.has_reported_clock_difference = has_clock_difference;
             let health = self.build_health();
             self.services.publish_record(RecordKind::HEALTH, 0, &health.encode_to_vec());

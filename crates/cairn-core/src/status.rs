@@ -136,6 +136,19 @@ pub struct DriverReport {
     /// How many of [`Health::item_count`] are further aliases of an id.
     #[prost(uint64, tag = "15")]
     pub repeat_count: u64,
+    /// Only a robot has it, from release 0.5.0.
+    #[prost(message, optional, tag = "30")]
+    pub releases: Option<Releases>,
+}
+
+/// The observations that a robot has released from custody since its start, because they are saved.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Releases {
+    #[prost(uint64, tag = "1")]
+    pub count: u64,
+    /// By the robot's clock.
+    #[prost(int64, optional, tag = "2")]
+    pub last_at: Option<Timestamp>,
 }
 
 /// A difference between two clocks, of which either may be wrong. A station can tell from the peer's own report.

@@ -353,6 +353,8 @@ class HealthDetails(BaseModel):
     manifest_version_sum: int | None = None
     plan_number: int
     missed_pass_count: int
+    released_count: int | None = None
+    released_at: datetime | None = None
     clock_error_s: float | None
 
 

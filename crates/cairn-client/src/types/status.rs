@@ -201,6 +201,13 @@ pub struct HealthDetails {
     pub plan_number: u64,
     /// Planned contacts that ended without a link, since the node's start.
     pub missed_pass_count: u64,
+    /// Observations that a robot has released from custody since its start, because they are saved; null from other
+    /// roles, and from release 0.4.0 and earlier.
+    #[serde(default)]
+    pub released_count: Option<u64>,
+    /// When `released_count` last rose, corrected like `reported_at`; null if that is unknown.
+    #[serde(default)]
+    pub released_at: Option<Timestamp>,
     /// The node's clock less the median of its recent peers' clocks; null without peers, or if its only peer disagrees
     /// and that peer's own error is unknown.
     pub clock_error_s: Option<f64>,

@@ -1,8 +1,10 @@
 //! The figures on which the alerts depend.
 
+use cairn_model::claim::Receipt;
 use cairn_model::message::{ClockReading, Message};
+use prost::Message as _;
 
-use crate::status::DriverReport;
+use crate::status::{DriverReport, Releases};
 use crate::tests::harness::*;
 
 const HOUR_MS: i64 = 3_600_000;
@@ -18,4 +20,32 @@ fn a_short_first_pass_carries_one_more_report_with_the_clock_difference() {
     let disagreement = health.driver_report.unwrap().clock_disagreement.expect("the report has the difference");
     assert_eq!((disagreement.peer_index, disagreement.difference_ms), (SATELLITE.0.into(), -HOUR_MS));
     assert_eq!(health.reported_at, START + 1000);
+}
+
+#[test]
+fn a_release_is_reported_in_its_pass_and_a_step_back_removes_its_time() {
+    let get_releases = |robot: &Harness| {
+        let report = robot.node.list_fleet_health().into_iter().find(|report| report.node == ROBOT).unwrap();
+        report.health.driver_report.unwrap().releases.unwrap()
+    };
+    let mut robot = Harness::new(ROBOT);
+    robot.node.set_driver_report(DriverReport::default());
+    (0..2).for_each(|sequence| robot.store_in_custody(sequence));
+    robot.open_link(STATION);
+    assert_eq!(get_releases(&robot), Releases::default());
+    // The second release is within the period of the first one's record.
+    for (version, sequences) in [(1, &[0][..]), (2, &[0, 1])] {
+        for station in [STATION, SECOND_STATION] {
+            let receipt = sign_receipt(station, 1, sequences);
+            let body = Receipt::decode(receipt.body()).unwrap();
+            robot.pass_record(STATION, &sign_incarnations(station, 1, &[1], &[]));
+            robot.pass_record(STATION, &sign_record(receipt.key.kind, receipt.key.subject, station, version, &body));
+        }
+        robot.advance_clock(1000);
+        assert_eq!(get_releases(&robot), Releases { count: 1, last_at: Some(START + 1000) });
+    }
+    robot.reopen_link(STATION, HOUR_MS);
+    assert_eq!(get_releases(&robot), Releases { count: 2, last_at: Some(START + 2000) });
+    robot.reopen_link(STATION, -2 * HOUR_MS);
+    assert_eq!(get_releases(&robot), Releases { count: 2, last_at: None });
 }

@@ -1,6 +1,6 @@
 //! The metrics that only a station has: each node's last report, and how far the archive is saved and replicated.
 //!
-//! Times are exported as ages on the station's clock, so alert rules do not depend on the clock of Prometheus.
+//! Times are exported as ages on the station's clock, and the alert rules correct them by `cairn_time_seconds`.
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
@@ -124,6 +124,13 @@ pub fn register_fleet(
         },
     );
     register_gauge(
+        "release_age_seconds",
+        "Time since cairn_fleet_released_total last rose on the robot",
+        &|_, health| {
+            Some(now.saturating_sub(get_details(health?)?.released_at?.as_millisecond()).max(0) as f64 / 1000.0)
+        },
+    );
+    register_gauge(
         "plan_remaining_seconds",
         "Time until the node's passes in this station's plan end",
         &|id, health| {
@@ -139,14 +146,28 @@ pub fn register_fleet(
         register_gauge(name, help, &|_, health| find_value(health?));
     }
 
-    let missed_passes = Family::<NodeLabels, Counter>::default();
-    for (_, node) in &members {
-        if let Some(details) = node.health.as_ref().and_then(get_details) {
-            missed_passes.get_or_create(&build_labels(node)).inc_by(details.missed_pass_count);
+    for (name, help, find_value) in REPORTED_COUNTERS {
+        let family = Family::<NodeLabels, Counter>::default();
+        for (_, node) in &members {
+            if let Some(value) = node.health.as_ref().and_then(get_details).and_then(find_value) {
+                family.get_or_create(&build_labels(node)).inc_by(value);
+            }
         }
+        registry.register(name, help, family);
     }
-    registry.register("missed_passes", "Planned contacts without a link since the node's start", missed_passes);
 }
+
+/// Name, help text and value.
+type ReportedCounter = (&'static str, &'static str, fn(&HealthDetails) -> Option<u64>);
+
+const REPORTED_COUNTERS: [ReportedCounter; 2] = [
+    ("missed_passes", "Planned contacts without a link since the node's start", |details| {
+        Some(details.missed_pass_count)
+    }),
+    ("released", "Saved observations that the robot has released from custody since its start", |details| {
+        details.released_count
+    }),
+];
 
 /// Name, help text and value.
 type ReportedGauge = (&'static str, &'static str, fn(&Health) -> Option<f64>);

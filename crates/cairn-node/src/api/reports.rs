@@ -112,6 +112,11 @@ fn convert_health(health: &status::Health, reported_at: Timestamp) -> Health {
         manifest_version_sum: report.manifest_version_sum,
         plan_number: report.plan_number,
         missed_pass_count: report.missed_pass_count,
+        released_count: report.releases.map(|releases| releases.count),
+        released_at: report
+            .releases
+            .and_then(|releases| releases.last_at)
+            .map(|last_at| convert_time(reported_at.saturating_sub(health.reported_at.saturating_sub(last_at).max(0)))),
         clock_error_s: report.clock_error_ms.map(|error_ms| error_ms as f64 / 1000.0),
     });
     Health {

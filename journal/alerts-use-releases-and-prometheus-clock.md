@@ -1,0 +1,41 @@
+# Alerts use the robots' releases and Prometheus's clock
+
+**Problem.** Two rules derived an event from gauges that no station can compute rightly. [A slow station](slow-station-understates-report-age.md) delayed `CairnNodeSilent` by its error,
+and [a split fleet](cut-off-leader-raises-nothing-saved.md) raised `CairnNothingSaved` while one part saved. Each had an expected failure. The work is a model's; the figures are from promtool on written series.
+
+## Time
+
+The rules add to each age how far `cairn_time_seconds` is behind the time of its scrape.
+
+| Option | Result |
+| --- | --- |
+| A timestamp per report, subtracted from `time()` | The same value, but 470 more series per station, and nothing for stations of 0.4.0. Not built. |
+| Prometheus's clock alone | A slow Prometheus would hide every silent node. |
+| The later of the two clocks | Chosen. An age can only be too high, and the lowest over the stations decides. |
+
+The same mistake was in three more rules. With a station 4 hours behind, the old rules took its old report as the newest and missed a full disk, and were late for an expiring plan and certificate. They are corrected too.
+The age of an archive's check is not: a clock that has always been slow measures it rightly.
+
+**Cost.** If Prometheus is over 3 hours ahead of all stations, every node looks silent. `CairnClockWrong` then names the stations.
+
+## Progress
+
+A robot releases an observation once any two stations have it, so a release proves saving whatever the stations know of each other.
+
+| Option | Result |
+| --- | --- |
+| `increase()` of a counter since the robot's start | Rejected by reading. A robot that restarts between passes reports the same count each time, and a station that reconnects shows an old rise as a new one. |
+| The counter with the time of its last rise | Chosen. Neither a restart nor a wipe can invent a recent time, and Prometheus remembers the latest. |
+| Reporting it only at the usual times | The report of a link's opening precedes the receipts, so a restart loses it. A robot now reports once more after a release, at most every 10 minutes. |
+| Releases as the only progress | Fails the existing test of a wiped station: saving old observations again releases nothing. The highest count stays as a second signal. |
+
+For robots of 0.4.0, a backlog that falls between two recent reports is progress, unless the robot now holds less than that backlog, as after a wipe. The old clause about linked stations applies only while such a robot has a backlog.
+In two written split fleets, the old rule fired at 48 of 72 steps, and the new one at none. The old rule also missed a real outage behind a refill among linked stations.
+
+It also fired 5 minutes after the first capture that followed 2 idle hours. Observations must now have waited for 2 hours.
+
+**Cost.** One more health record in a pass with a release; the simulator has no driver reports, and does not count it. The alert can be late by the time until a robot's next pass, and a robot that returns after days
+and releases old observations defers it once by 2 hours. With only 0.4.0 robots whose backlogs never fall, a split fleet can still raise it.
+
+**Tests.** Eight cases at the end of tests/alerts_test.yml, of which seven fail with the old rules. Both expected failures asserted what no station can know, and were replaced:
+the script now checks the alert, not the station's gauge, and the split fleet has a robot's reports, without which its series are those of a refill.
