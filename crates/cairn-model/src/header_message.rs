@@ -1,6 +1,6 @@
 //! The messages by which headers travel without their payloads. docs/headers.md describes the exchange.
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::Bytes;
 
 use crate::Timestamp;
 use crate::alias::{Alias, EncodedAliasSet, StreamId};
@@ -9,16 +9,9 @@ use crate::message::Message;
 
 /// The sequence numbers in one [`AliasWord`].
 pub const WORD_BITS: u32 = u64::BITS;
-
-/// The format of [`HeaderBatch::content`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
-#[repr(i32)]
-pub enum BatchEncoding {
-    /// Whole envelopes, each after its length as two big-endian bytes. Release 0.2.0 reads only this.
-    Envelopes = 0,
-    /// A [`crate::header_codec::CompactBatch`].
-    Compact = 1,
-}
+/// Identifies [`crate::header_codec::CompactBatch`], the only format of [`HeaderBatch::content`]. Release 0.4.0 assumes
+/// another format if a message omits this value.
+pub const COMPACT_ENCODING: u32 = 1;
 
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct HeaderMessage {
@@ -28,9 +21,9 @@ pub struct HeaderMessage {
     /// Bit `i` is set if kind `i` is distinct in the sender's manifest.
     #[prost(uint64, tag = "2")]
     pub distinct_kinds: u64,
-    /// The newest encoding that the sender reads.
-    #[prost(enumeration = "BatchEncoding", tag = "7")]
-    pub newest_encoding: i32,
+    /// Always [`COMPACT_ENCODING`].
+    #[prost(uint32, tag = "7")]
+    pub newest_encoding: u32,
     #[prost(oneof = "HeaderBody", tags = "3, 4, 5, 6")]
     pub body: Option<HeaderBody>,
 }
@@ -53,20 +46,11 @@ impl HeaderMessage {
         Message::Headers(self).into_bytes()
     }
 
-    /// Returns the encoding in which a batch needs its content.
-    pub fn get_encoding(&self) -> BatchEncoding {
-        match &self.body {
-            Some(HeaderBody::Batch(batch)) => batch.encoding(),
-            _ => self.newest_encoding(),
-        }
-    }
-
     /// Returns a batch with its content filled in, and any other message unchanged.
     #[must_use]
     pub fn with_content(mut self, content: EncodedHeaders) -> Self {
         if let Some(HeaderBody::Batch(batch)) = &mut self.body {
             (batch.content, batch.is_partial) = (content.bytes, !content.is_whole);
-            batch.header_count = batch.header_count.saturating_sub(content.uncounted_header_count);
         }
         self
     }
@@ -78,11 +62,9 @@ pub struct EncodedHeaders {
     pub bytes: Bytes,
     /// Whether `bytes` has every header and summary that the state machine asked for.
     pub is_whole: bool,
-    /// How many of those are in [`crate::header_codec::CompactBlock::envelopes`]. Release 0.3.0 would miss them in the count.
-    pub uncounted_header_count: u32,
 }
 
-/// One part of a request. The fields after `is_last` count only in the last part.
+/// One part of a request. The fields after `is_last` count only in the last part. Tags 4 and 7 are reserved.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct HeaderRequest {
     /// What the requester does not need, or with `lists_needed` the only aliases that it needs.
@@ -92,22 +74,16 @@ pub struct HeaderRequest {
     pub is_last: bool,
     #[prost(bool, tag = "3")]
     pub lists_needed: bool,
-    /// A robot's zones of interest, `declared_zones` included. Other nodes list none, and take all zones.
-    /// Only a peer of release 0.2.0 gets them here, and not in `zone_list`.
-    #[prost(fixed64, repeated, tag = "4")]
-    pub zones: Vec<u64>,
     /// The zones of a robot's declared, occupied and likeliest areas. They go first, and `max_age_s` does not apply.
     #[prost(fixed64, repeated, tag = "5")]
     pub declared_zones: Vec<u64>,
     /// The age beyond which the requester would not keep a header outside `declared_zones`.
     #[prost(uint64, optional, tag = "6")]
     pub max_age_ms: Option<u64>,
-    /// The same inside `declared_zones`.
-    #[prost(uint64, optional, tag = "7")]
-    pub max_declared_age_ms: Option<u64>,
     /// The most that the requester's table and download budget accept in answer to this request.
     #[prost(uint64, optional, tag = "8")]
     pub max_bytes: Option<u64>,
+    /// A robot's zones of interest, `declared_zones` included. Other nodes list none, and take all zones.
     #[prost(message, optional, tag = "9")]
     pub zone_list: Option<GridIndexList>,
     #[prost(message, repeated, tag = "10")]
@@ -115,17 +91,17 @@ pub struct HeaderRequest {
     /// Identifies the retracted periods in the requester's manifest.
     #[prost(fixed64, tag = "11")]
     pub retraction_digest: u64,
-    /// See [`crate::completeness::hash_kind_names`]. Releases up to 0.3.0 send none.
+    /// See [`crate::completeness::hash_kind_names`].
     #[prost(fixed32, repeated, tag = "20")]
     pub kind_hashes: Vec<u32>,
-    /// From a satellite: its members with [`crate::header_block::HeaderBlock::select_global_bits`]. It needs the other
-    /// such members again, even if `aliases` has them. Releases up to 0.3.0 send none.
+    /// Only from a satellite: its members with [`crate::header_block::HeaderBlock::select_global_bits`]. It needs the
+    /// other such members again, even if `aliases` has them.
     #[prost(message, optional, tag = "21")]
     pub global_aliases: Option<EncodedAliasSet>,
-    /// See [`crate::completeness::hash_filtering_retractions`]. Releases up to 0.3.0 send none.
-    #[prost(fixed64, optional, tag = "22")]
-    pub filtering_digest: Option<u64>,
-    /// From a station: pending headers that it knows of and lacks. It needs them at any age. Releases up to 0.3.0 send none.
+    /// See [`crate::completeness::hash_filtering_retractions`].
+    #[prost(fixed64, required, tag = "22")]
+    pub filtering_digest: u64,
+    /// From a station: pending headers that it knows of and lacks. It needs them at any age.
     #[prost(message, optional, tag = "23")]
     pub missing_aliases: Option<EncodedAliasSet>,
 }
@@ -182,7 +158,7 @@ pub struct HeaderBatch {
     #[prost(uint32, tag = "2")]
     pub header_count: u32,
     /// Aliases that the receiver does not need, and lists in its requests to keep the runs there long. They are older
-    /// than `max_age_s` or, with [`BatchEncoding::Envelopes`], of kinds that are not distinct.
+    /// than `max_age_s`.
     #[prost(message, repeated, tag = "3")]
     pub skipped: Vec<AliasWord>,
     #[prost(bytes = "bytes", tag = "4")]
@@ -192,8 +168,9 @@ pub struct HeaderBatch {
     /// The id of the sender's own latest request. That request no longer needs these headers, but a later one may.
     #[prost(uint32, tag = "6")]
     pub sender_request_id: u32,
-    #[prost(enumeration = "BatchEncoding", tag = "7")]
-    pub encoding: i32,
+    /// Always [`COMPACT_ENCODING`].
+    #[prost(uint32, tag = "7")]
+    pub encoding: u32,
     /// The sender could not read all that it meant to include.
     #[prost(bool, tag = "8")]
     pub is_partial: bool,
@@ -203,7 +180,7 @@ pub struct HeaderBatch {
     /// No batch follows until the next request, because of [`HeaderRequest::max_bytes`].
     #[prost(bool, tag = "10")]
     pub reaches_max_bytes: bool,
-    /// With [`BatchEncoding::Compact`]: the zone of each entry of `skipped`. Release 0.3.0 leaves them out.
+    /// The zone of each entry of `skipped`.
     #[prost(fixed64, repeated, tag = "11")]
     pub skipped_zones: Vec<u64>,
 }
@@ -239,7 +216,7 @@ pub struct HeaderClaim {
     /// From a robot: the claim covers only these zones.
     #[prost(message, optional, tag = "11")]
     pub zones: Option<GridIndexList>,
-    /// See [`crate::completeness::COMPLETENESS_VERSION`]. A node of release 0.3.0 that repeats a claim drops this field.
+    /// See [`crate::completeness::COMPLETENESS_VERSION`].
     #[prost(uint32, tag = "12")]
     pub version: u32,
 }
@@ -268,18 +245,4 @@ impl AliasWord {
             Some(Alias { stream: StreamId(self.stream), sequence: self.index * WORD_BITS + offset })
         })
     }
-}
-
-/// Appends an encoded envelope to a batch of [`BatchEncoding::Envelopes`].
-pub fn append_envelope(envelopes: &mut Vec<u8>, envelope: &[u8]) {
-    envelopes.put_u16(envelope.len() as u16);
-    envelopes.put_slice(envelope);
-}
-
-/// Returns the encoded envelopes in a batch of [`BatchEncoding::Envelopes`], without a truncated last one.
-pub fn split_envelopes(mut envelopes: Bytes) -> impl Iterator<Item = Bytes> {
-    std::iter::from_fn(move || {
-        let length = usize::from(envelopes.try_get_u16().ok()?);
-        (length <= envelopes.len()).then(|| envelopes.split_to(length))
-    })
 }

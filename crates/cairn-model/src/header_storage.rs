@@ -14,7 +14,7 @@ use crate::completeness::CompletenessMarks;
 use crate::fleet::{NodeId, Role};
 use crate::grid::Tile;
 use crate::header_block::{BlockKey, HeaderBlock};
-use crate::header_message::{AliasWord, BatchEncoding};
+use crate::header_message::AliasWord;
 use crate::storage::get_capacity_bytes;
 
 /// The most headers, and the most summaries, that one [`HeaderWrite::CopyTiles`] copies.
@@ -60,7 +60,7 @@ impl HeaderQuota {
 #[derive(Clone, Debug, PartialEq)]
 pub enum HeaderWrite {
     /// Verifies and inserts the content of a [`crate::header_message::HeaderBatch`].
-    Receive { sender: NodeId, encoding: BatchEncoding, content: Bytes },
+    Receive { sender: NodeId, content: Bytes },
     /// Inserts, for each whole payload among `aliases`, its header if its kind is distinct or it is a correction, and
     /// else its summary. Those captured before `min_captured_at` are omitted. The node signs its own headers as groups,
     /// if the fleet reads them.

@@ -12,7 +12,7 @@ use crate::link::Link;
 /// Performs [`cairn_core::driver::Action::SendHeaders`]. The state machine issues one at a time on each link.
 pub(crate) fn send_headers(handle: &NodeHandle, link: &Link, aliases: &[AliasWord], message: HeaderMessage) {
     // After a failure, the batch is marked as partial, and the receiver requests its headers again.
-    let content = handle.store.read_header_batch(aliases, message.get_encoding());
+    let content = handle.store.read_header_batch(aliases);
     let content = content.inspect_err(|error| tracing::error!(%error, "cannot read headers from the index"));
     link.outbox.push_headers(message.with_content(content.unwrap_or_default()).into_bytes());
 }

@@ -5,7 +5,7 @@ use cairn_model::envelope::Envelope;
 use cairn_model::fleet::Fleet;
 use cairn_model::header_block::BlockKey;
 use cairn_model::header_codec::{CompactBatch, CompactBlock, Part};
-use cairn_model::header_message::{AliasWord, BatchEncoding, EncodedHeaders, append_envelope};
+use cairn_model::header_message::{AliasWord, EncodedHeaders};
 use prost::Message as _;
 use rusqlite::Connection;
 
@@ -53,14 +53,7 @@ fn read_compact_block(connection: &Connection, word: AliasWord, fleet: &Fleet) -
 
 impl Store {
     /// Returns the content of a batch with those of `aliases` that the table has.
-    pub fn read_header_batch(&self, aliases: &[AliasWord], encoding: BatchEncoding) -> Result<EncodedHeaders> {
-        match encoding {
-            BatchEncoding::Compact => self.read_compact_batch(aliases),
-            BatchEncoding::Envelopes => self.read_envelope_batch(aliases),
-        }
-    }
-
-    fn read_compact_batch(&self, aliases: &[AliasWord]) -> Result<EncodedHeaders> {
+    pub fn read_header_batch(&self, aliases: &[AliasWord]) -> Result<EncodedHeaders> {
         let fleet = self.volume().get_fleet();
         self.read_index(|connection| {
             let snapshot = connection.unchecked_transaction()?;
@@ -70,21 +63,7 @@ impl Store {
                 is_whole &= word.bits & !read_bits == 0;
                 batch.blocks.push(block);
             }
-            let uncounted_header_count = batch.blocks.iter().map(|block| block.envelopes.len() as u32).sum();
-            Ok(EncodedHeaders { bytes: batch.encode_to_vec().into(), is_whole, uncounted_header_count })
+            Ok(EncodedHeaders { bytes: batch.encode_to_vec().into(), is_whole })
         })
-    }
-
-    /// A header that arrived in a group has a signature of its own only if its payload is here too.
-    fn read_envelope_batch(&self, aliases: &[AliasWord]) -> Result<EncodedHeaders> {
-        let (mut bytes, mut is_whole) = (Vec::new(), true);
-        for alias in aliases.iter().flat_map(|word| word.iter()) {
-            let envelope = match self.read_index(|connection| find_signed_envelope(connection, alias))? {
-                None => self.read_available_envelopes([alias])?.pop().flatten(),
-                signed => signed,
-            };
-            is_whole &= envelope.inspect(|envelope| append_envelope(&mut bytes, envelope.as_bytes())).is_some();
-        }
-        Ok(EncodedHeaders { bytes: bytes.into(), is_whole, ..Default::default() })
     }
 }

@@ -12,7 +12,7 @@ use cairn_model::fleet::{Fleet, NodeId, Retractions};
 use cairn_model::grid::{CellMask, Region, Tile};
 use cairn_model::header_block::{BlockKey, FALLBACK_KIND, HeaderEntry};
 use cairn_model::header_codec::{CompactBatch, GROUPED_HEADER_FORMAT, Group, Summary};
-use cairn_model::header_message::{AliasWord, BatchEncoding, split_envelopes};
+use cairn_model::header_message::AliasWord;
 use cairn_model::header_storage::{HeaderWrite, MAX_TILE_COPY_COUNT, WrittenHeaders};
 use cairn_model::item::Item;
 use cairn_model::observation::ObservationId;
@@ -80,13 +80,7 @@ impl Insertion<'_> {
         self.check_result(Envelope::parse(bytes).and_then(verify_envelope))
     }
 
-    fn receive_envelopes(&mut self, content: Bytes) {
-        for bytes in split_envelopes(content) {
-            self.verify_envelope(bytes).inspect(|envelope| self.add_header(envelope));
-        }
-    }
-
-    fn receive_compact_batch(&mut self, content: Bytes) {
+    fn receive_batch(&mut self, content: Bytes) {
         let (fleet, signer) = (self.fleet, self.signer);
         for block in self.check_result(CompactBatch::decode(content)).unwrap_or_default().blocks {
             let Some(key) = self.check_result(block.get_key()) else { continue };
@@ -186,12 +180,7 @@ impl Store {
         let (rows, blocks, result) = Default::default();
         let mut insertion = Insertion { fleet: &fleet, signer, rows, blocks, result };
         match write {
-            HeaderWrite::Receive { encoding: BatchEncoding::Compact, content, .. } => {
-                insertion.receive_compact_batch(content)
-            }
-            HeaderWrite::Receive { encoding: BatchEncoding::Envelopes, content, .. } => {
-                insertion.receive_envelopes(content)
-            }
+            HeaderWrite::Receive { content, .. } => insertion.receive_batch(content),
             HeaderWrite::CopyPayloads { aliases, min_captured_at } => {
                 let envelopes = self.read_available_envelopes(aliases.iter())?;
                 insertion.copy_payloads(&envelopes, min_captured_at, node);

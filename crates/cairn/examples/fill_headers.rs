@@ -16,7 +16,6 @@ use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::grid::Position;
 use cairn_model::header_block::BlockKey;
 use cairn_model::header_codec::{CompactBatch, CompactBlock, Group, Part, Summary};
-use cairn_model::header_message::BatchEncoding;
 use cairn_model::header_storage::HeaderWrite;
 use cairn_model::observation::{DEFAULT_MEDIA_TYPE, Header, Metadata};
 use cairn_model::record::{SIGNATURE_BYTES, Signer};
@@ -94,7 +93,7 @@ fn main() -> Result<()> {
         let keys = fleet.iter_role(Role::Robot).map(|robot| BlockKey { stream: StreamId::new(robot, 1), index });
         let blocks = keys.map(|key| build_block(key, start_at, &fleet)).collect::<Result<_>>()?;
         let (content, sender) = (CompactBatch { blocks }.encode_to_vec().into(), sender.clone());
-        let write = HeaderWrite::Receive { sender: id, encoding: BatchEncoding::Compact, content };
+        let write = HeaderWrite::Receive { sender: id, content };
         store.write_headers(write, id, &ZeroSigner, move |result| _ = sender.send(result.map(drop)));
         receiver.recv()??;
     }

@@ -8,7 +8,7 @@ use cairn_model::alias::{AliasSet, EncodedAliasSet};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::grid::Tile;
 use cairn_model::header_message::{
-    AliasWord, BatchEncoding, GridIndexList, HeaderBatch, HeaderBody, HeaderMessage, HeaderRequest,
+    AliasWord, COMPACT_ENCODING, GridIndexList, HeaderBatch, HeaderBody, HeaderMessage, HeaderRequest,
 };
 use cairn_model::message::ProtocolError;
 use cairn_model::value::KindSet;
@@ -87,8 +87,6 @@ impl RequestLimit {
 pub struct RequestMessage {
     pub request_id: u32,
     pub peer_kinds: KindSet,
-    /// The newest encoding that the peer reads.
-    pub encoding: BatchEncoding,
     pub part: HeaderRequest,
 }
 
@@ -97,8 +95,6 @@ pub struct HeaderLink {
     receiver: HeaderReceiver,
     /// `None` until the peer's first request.
     sender: Option<HeaderSender>,
-    /// Taken to be the newest until the peer's first request says otherwise.
-    peer_encoding: BatchEncoding,
     /// The parts of the peer's request that have arrived so far.
     incomplete_request: EncodedAliasSet,
     incomplete_request_bytes: usize,
@@ -118,7 +114,6 @@ impl HeaderLink {
             settings,
             receiver: HeaderReceiver::new(),
             sender: None,
-            peer_encoding: BatchEncoding::Compact,
             incomplete_request: EncodedAliasSet::default(),
             incomplete_request_bytes: 0,
             unannounced: None,
@@ -213,22 +208,22 @@ impl HeaderLink {
         self.receiver.start_request(request_id, now);
         let retention_start = (self.settings.role != Role::Robot).then(|| rules.get_retention_start(now));
         let budget_bytes = if let RequestLimit::MaxBytes(bytes) = self.request_limit { bytes } else { u64::MAX };
-        // Only a node that speaks first, to a peer that says when it has reached the limit, can ask for the rest.
-        let can_continue = !self.settings.replies_to_requests() && self.peer_encoding == BatchEncoding::Compact;
+        // Only a node that speaks first can ask for the rest.
+        let can_continue = !self.settings.replies_to_requests();
         let space_bytes =
             if can_continue { table.get_requestable_bytes() / STORED_BYTES_PER_WIRE_BYTE } else { u64::MAX };
         let request = HeaderRequest {
             lists_needed: self.settings.replies_to_requests(),
             max_bytes: Some(budget_bytes.min(space_bytes)).filter(|bytes| *bytes < u64::MAX),
             retraction_digest: rules.compute_retraction_digest(),
-            filtering_digest: Some(rules.filtering_digest()),
+            filtering_digest: rules.filtering_digest(),
             kind_hashes: rules.kind_hashes().to_vec(),
             global_aliases: (self.settings.role == Role::Satellite && can_continue)
                 .then(|| table.index().collect_global_aliases().to_encoded()),
             missing_aliases: Some(table.pending().missing())
                 .filter(|it| !it.is_empty())
                 .map(|missing| missing.select_first(MAX_MISSING_ALIAS_COUNT).to_encoded()),
-            ..describe_request(table, &self.get_requested_scope(table), retention_start, self.peer_encoding, now)
+            ..describe_request(table, &self.get_requested_scope(table), retention_start, now)
         };
         let parts = split_request(request, aliases).into_iter();
         self.outbox.extend(parts.map(|part| build_message(request_id, rules, HeaderBody::Request(part)).into_bytes()));
@@ -244,7 +239,7 @@ impl HeaderLink {
         rules: &HeaderRules,
         now: Timestamp,
     ) -> Result<(), ProtocolError> {
-        let RequestMessage { request_id, peer_kinds, encoding, mut part } = message;
+        let RequestMessage { request_id, peer_kinds, mut part } = message;
         let LinkSettings { node, role, peer, peer_role, max_relayed_bytes, .. } = self.settings;
         self.incomplete_request_bytes += part.aliases.encoded_len();
         ProtocolError::check_limit("header_request_bytes", self.incomplete_request_bytes, MAX_REQUEST_BYTES)?;
@@ -254,10 +249,6 @@ impl HeaderLink {
         }
         self.incomplete_request_bytes = 0;
         let aliases = std::mem::take(&mut self.incomplete_request).to_set()?;
-        // A peer of release 0.2.0 has read only the declared zones of this node's first request.
-        if std::mem::replace(&mut self.peer_encoding, encoding) != encoding {
-            self.receiver.invalidate_request();
-        }
         // A peer that requests faster than it reads gets no further reply until the last one has left.
         if self.settings.replies_to_requests() && self.outbox.is_empty() {
             let mut needed = aliases.difference(table.index().known());
@@ -281,7 +272,6 @@ impl HeaderLink {
             distinct_kinds: peer_kinds,
             all_kinds: rules.get_all_kinds(),
             resolution: rules.resolution(),
-            encoding,
         };
         let mut queue = HeaderQueue::new(table.index(), request);
         if role == Role::Robot && peer_role != Role::Robot {
@@ -368,6 +358,6 @@ impl HeaderLink {
 }
 
 fn build_message(request_id: u32, rules: &HeaderRules, body: HeaderBody) -> HeaderMessage {
-    let (distinct_kinds, newest_encoding) = (rules.distinct_kinds().0, BatchEncoding::Compact.into());
-    HeaderMessage { request_id, distinct_kinds, newest_encoding, body: Some(body) }
+    let distinct_kinds = rules.distinct_kinds().0;
+    HeaderMessage { request_id, distinct_kinds, newest_encoding: COMPACT_ENCODING, body: Some(body) }
 }

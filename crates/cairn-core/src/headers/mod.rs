@@ -358,7 +358,7 @@ impl HeaderExchange {
         message: HeaderMessage,
         now: Timestamp,
     ) -> Result<(), ProtocolError> {
-        let (peer_kinds, encoding) = (KindSet(message.distinct_kinds), message.newest_encoding());
+        let peer_kinds = KindSet(message.distinct_kinds);
         let HeaderMessage { request_id, body, .. } = message;
         self.apply_clock_reading(now);
         let new_id = self.generate_id();
@@ -371,7 +371,7 @@ impl HeaderExchange {
                 self.close_link(peer)
             }
             Some(HeaderBody::Request(part)) => {
-                let request = RequestMessage { request_id, peer_kinds, encoding, part };
+                let request = RequestMessage { request_id, peer_kinds, part };
                 link.receive_request(request, new_id, &mut self.recent_requests, &self.table, &self.rules, now)?;
                 self.due_peers.insert(peer);
             }
@@ -399,7 +399,7 @@ impl HeaderExchange {
         mut batch: HeaderBatch,
         now: Timestamp,
     ) {
-        let (encoding, content) = (batch.encoding(), std::mem::take(&mut batch.content));
+        let content = std::mem::take(&mut batch.content);
         let allocated_bytes = get_header_allocated_bytes(batch.header_count.into(), content.len() as u64);
         let write = BatchWrite { sender, request_id, peer_kinds, batch, allocated_bytes };
         let unwritten_bytes: u64 = self.batch_writes.values().map(|write| write.allocated_bytes).sum();
@@ -410,7 +410,7 @@ impl HeaderExchange {
         } else {
             let id = self.generate_id();
             self.batch_writes.insert(id, write);
-            self.actions.push(Action::WriteHeaders { id, write: HeaderWrite::Receive { sender, encoding, content } });
+            self.actions.push(Action::WriteHeaders { id, write: HeaderWrite::Receive { sender, content } });
         }
     }
 

@@ -13,7 +13,7 @@ use cairn_model::alias::{Alias, AliasSet, SEQUENCE_LIMIT, StreamId};
 use cairn_model::fleet::NodeId;
 use cairn_model::grid::Resolution;
 use cairn_model::header_block::{BlockKey, HeaderBlock};
-use cairn_model::header_message::{AliasWord, BatchEncoding};
+use cairn_model::header_message::AliasWord;
 use cairn_model::sequence_set::SequenceSet;
 use cairn_model::value::{KindId, KindSet};
 use cairn_model::zone::Zone;
@@ -43,8 +43,9 @@ pub enum PeerAliases {
 
 /// Blocks whose latest capture is at or before one of these times are not sent.
 pub struct AgeLimits {
-    /// What the peer would keep of any source, and of the sources that its full table has trimmed.
-    pub by_priority: ByPriority<Timestamp>,
+    /// For speculative zones: the start of the peer's retention.
+    pub speculative_until: Option<Timestamp>,
+    /// For the sources that the peer's full table has trimmed.
     pub by_source: BTreeMap<NodeId, ByPriority<Option<Timestamp>>>,
     /// By [`KindId`], for speculative zones. Empty if no such limit applies.
     pub by_kind: Vec<Timestamp>,
@@ -52,7 +53,8 @@ pub struct AgeLimits {
 
 impl AgeLimits {
     fn is_declined(&self, priority: Priority, source: NodeId, latest_at: Timestamp) -> bool {
-        self.lacks_space(priority, source, latest_at) || Some(&latest_at) <= self.by_priority.get(priority)
+        self.lacks_space(priority, source, latest_at)
+            || (priority == Priority::Speculative && Some(latest_at) <= self.speculative_until)
     }
 
     fn lacks_space(&self, priority: Priority, source: NodeId, latest_at: Timestamp) -> bool {
@@ -86,7 +88,6 @@ pub struct PeerRequest {
     /// Those of this node's manifest.
     pub all_kinds: KindSet,
     pub resolution: Resolution,
-    pub encoding: BatchEncoding,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -262,14 +263,10 @@ impl HeaderQueue {
     }
 
     fn add_block(&mut self, key: BlockKey, block: &HeaderBlock, lacking_bits: u64, lists_skipped: bool) {
-        let PeerRequest { scope, limits, pending, distinct_kinds, all_kinds, resolution, encoding, .. } = &self.request;
+        let PeerRequest { scope, limits, pending, distinct_kinds, all_kinds, resolution, .. } = &self.request;
         let correction_bits = block.select_possible_corrections(*resolution);
         let (latest_at, distinct_bits) = (block.latest_at, block.select_kind_bits(*distinct_kinds));
-        // A peer that reads no summaries skips their aliases.
-        let (unusable_bits, mut skipped_bits) = match encoding {
-            BatchEncoding::Compact => (block.summary_bits & distinct_bits, 0),
-            BatchEncoding::Envelopes => (block.summary_bits, block.summary_bits & !distinct_bits),
-        };
+        let (unusable_bits, mut skipped_bits) = (block.summary_bits & distinct_bits, 0);
         let mut word = QueuedWord { priority: Priority::Speculative, latest_at, key, sent_bits: 0, skipped_bits: 0 };
         let mut is_requested = false;
         for (zone, zone_bits) in &block.zone_bits {
@@ -299,7 +296,7 @@ impl HeaderQueue {
                 }
             }
             // A robot records skipped aliases only in the zones of which it has other members.
-            if is_zone_requested && scope.zones().is_some() && *encoding == BatchEncoding::Compact {
+            if is_zone_requested && scope.zones().is_some() {
                 // The robot could declare another zone of such a member, and would not ask for it again.
                 old_bits &= !block.select_shared_bits();
                 self.skipped_until.record_omission(block.collect_kinds(old_bits), latest_at);
@@ -325,7 +322,7 @@ impl HeaderQueue {
             let sent_bits = word.sent_bits & block.map_or(0, |block| block.get_member_bits());
             self.set_known_bits(word.key, word.sent_bits & !sent_bits, false);
             let Some(block) = block else { continue };
-            let block_bytes = estimate_wire_bytes(block, sent_bits, self.request.encoding);
+            let block_bytes = estimate_wire_bytes(block, sent_bits);
             if let Some(limit) = self.relay_limit.as_mut().filter(|limit| limit.origin != word.key.stream.source()) {
                 let Some(remaining_bytes) = limit.remaining_bytes.checked_sub(block_bytes as u64) else { continue };
                 limit.remaining_bytes = remaining_bytes;
@@ -371,13 +368,10 @@ fn list_blocks(index: &HeaderIndex, ranges: Vec<(StreamId, Range<u32>)>) -> Vec<
     blocks
 }
 
-fn estimate_wire_bytes(block: &HeaderBlock, bits: u64, encoding: BatchEncoding) -> usize {
+fn estimate_wire_bytes(block: &HeaderBlock, bits: u64) -> usize {
     let [summary_count, header_count] =
         [block.summary_bits, block.get_header_bits()].map(|all| all.count_ones() as usize);
-    let mut block_bytes = (block.encoded_bytes as usize).saturating_sub(SUMMARY_SAVING_BYTES * summary_count);
-    if encoding == BatchEncoding::Compact {
-        block_bytes = block_bytes.saturating_sub(ENVELOPE_SAVING_BYTES * header_count);
-    }
-    let sendable_count = header_count + if encoding == BatchEncoding::Compact { summary_count } else { 0 };
-    BLOCK_BYTES + block_bytes * bits.count_ones() as usize / sendable_count.max(1)
+    let saving_bytes = SUMMARY_SAVING_BYTES * summary_count + ENVELOPE_SAVING_BYTES * header_count;
+    let block_bytes = (block.encoded_bytes as usize).saturating_sub(saving_bytes);
+    BLOCK_BYTES + block_bytes * bits.count_ones() as usize / (header_count + summary_count).max(1)
 }

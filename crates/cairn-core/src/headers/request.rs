@@ -3,7 +3,7 @@
 use cairn_model::Timestamp;
 use cairn_model::alias::{AliasSet, EncodedAliasSet, SEQUENCE_LIMIT};
 use cairn_model::fleet::{NodeId, Role};
-use cairn_model::header_message::{BatchEncoding, HeaderRequest, SourceLimit};
+use cairn_model::header_message::{HeaderRequest, SourceLimit};
 use cairn_model::sequence_set::SequenceSet;
 use cairn_model::zone::Zone;
 use prost::Message as _;
@@ -63,42 +63,26 @@ impl RecentRequests {
     }
 }
 
-/// Returns a request without aliases, for a peer that sends `encoding`. Blocks up to `retention_start` are excluded
-/// outside the declared zones.
+/// Returns a request without aliases. Blocks up to `retention_start` are excluded outside the declared zones.
 pub fn describe_request(
     table: &HeaderTable,
     scope: &Scope,
     retention_start: Option<Timestamp>,
-    encoding: BatchEncoding,
     now: Timestamp,
 ) -> HeaderRequest {
-    let to_numbers = |zones: &[Zone]| zones.iter().map(|zone| zone.0).collect();
-    let zones = scope.zones().unwrap_or_default();
-    let mut request = HeaderRequest { declared_zones: to_numbers(scope.declared_zones()), ..HeaderRequest::default() };
-    let mut excluded_until = ByPriority { speculative: retention_start, declared: None };
-    match encoding {
-        BatchEncoding::Compact => {
-            request.zone_list = encode_zones(zones.iter().copied());
-            request.source_limits = Vec::from_iter(table.source_limits().iter().map(|(source, limit)| SourceLimit {
-                source: source.0.into(),
-                speculative_until: limit.speculative,
-                declared_until: limit.declared,
-            }));
-        }
-        // Release 0.2.0 has one limit for all sources.
-        BatchEncoding::Envelopes => {
-            request.zones = to_numbers(zones);
-            for limit in table.source_limits().values() {
-                excluded_until.speculative = excluded_until.speculative.max(limit.speculative);
-                excluded_until.declared = excluded_until.declared.max(limit.declared);
-            }
-        }
+    let source_limits = table.source_limits().iter().map(|(source, limit)| SourceLimit {
+        source: source.0.into(),
+        speculative_until: limit.speculative,
+        declared_until: limit.declared,
+    });
+    HeaderRequest {
+        declared_zones: scope.declared_zones().iter().map(|zone| zone.0).collect(),
+        zone_list: encode_zones(scope.zones().unwrap_or_default().iter().copied()),
+        source_limits: source_limits.collect(),
+        // Ages, unlike times, hold whatever the two clocks say.
+        max_age_ms: retention_start.map(|time| now.saturating_sub(time).max(0) as u64),
+        ..HeaderRequest::default()
     }
-    // Ages, unlike times, hold whatever the two clocks say.
-    let to_age_ms = |time: Timestamp| now.saturating_sub(time).max(0) as u64;
-    request.max_age_ms = excluded_until.speculative.map(to_age_ms);
-    request.max_declared_age_ms = excluded_until.declared.map(to_age_ms);
-    request
 }
 
 /// Returns `request` with `aliases`, in parts that let other messages pass between them.
@@ -120,14 +104,11 @@ pub fn decode_scope(request: &HeaderRequest, peer_role: Role) -> Scope {
     if peer_role != Role::Robot {
         return Scope::default();
     }
-    let mut zones = decode_zones(&request.zone_list);
-    zones.extend(request.zones.iter().copied().map(Zone));
-    Scope::from_zones(zones, request.declared_zones.iter().copied().map(Zone).collect())
+    Scope::from_zones(decode_zones(&request.zone_list), request.declared_zones.iter().copied().map(Zone).collect())
 }
 
 /// A kind's `max_age_s` applies only on a link that `has_robot`.
 pub fn decode_limits(request: &HeaderRequest, has_robot: bool, rules: &HeaderRules, now: Timestamp) -> AgeLimits {
-    let to_time = |age_ms: Option<u64>| age_ms.map_or(Timestamp::MIN, |age_ms| now.saturating_sub_unsigned(age_ms));
     let decode_limit = |limit: &SourceLimit| {
         (
             NodeId(limit.source as u16),
@@ -135,10 +116,7 @@ pub fn decode_limits(request: &HeaderRequest, has_robot: bool, rules: &HeaderRul
         )
     };
     AgeLimits {
-        by_priority: ByPriority {
-            speculative: to_time(request.max_age_ms),
-            declared: to_time(request.max_declared_age_ms),
-        },
+        speculative_until: request.max_age_ms.map(|age_ms| now.saturating_sub_unsigned(age_ms)),
         by_source: request.source_limits.iter().map(decode_limit).collect(),
         by_kind: if has_robot { rules.list_speculation_starts(now) } else { Vec::new() },
     }

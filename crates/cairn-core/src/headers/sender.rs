@@ -2,7 +2,7 @@
 
 use cairn_model::Timestamp;
 use cairn_model::grid::Tile;
-use cairn_model::header_message::{BatchEncoding, GridIndexList, HeaderBatch, HeaderClaim, HeaderRequest};
+use cairn_model::header_message::{COMPACT_ENCODING, GridIndexList, HeaderBatch, HeaderClaim, HeaderRequest};
 use prost::Message as _;
 
 use super::index::HeaderIndex;
@@ -18,7 +18,7 @@ const WINDOW_BYTES: usize = 256 << 10;
 pub struct HeaderSender {
     request_id: u32,
     retraction_digest: u64,
-    filtering_digest: Option<u64>,
+    filtering_digest: u64,
     queue: HeaderQueue,
     batch_count: u32,
     /// What is left of the request's `max_bytes`.
@@ -99,7 +99,7 @@ impl HeaderSender {
             },
             skipped: std::mem::take(&mut content.skipped),
             skipped_zones: std::mem::take(&mut content.skipped_zones),
-            encoding: self.queue.request().encoding.into(),
+            encoding: COMPACT_ENCODING,
             needs_acknowledgement: is_window_full,
             reaches_max_bytes: self.remaining_bytes == 0,
             ..HeaderBatch::default()
@@ -108,15 +108,14 @@ impl HeaderSender {
         Some((batch, content))
     }
 
-    /// Returns whether the queue is empty, and the peer means the same by a claim as this node. A node of release
-    /// 0.2.0 dates headers differently, and one with other retractions may need a header that this node has deleted,
-    /// or hide from its answers a hazard that this node lists. So may one with other areas, or without a distinct kind.
+    /// Returns whether the queue is empty, and the peer means the same by a claim as this node. A peer with other
+    /// retractions may need a header that this node has deleted, or hide from its answers a hazard that this node lists.
+    /// So may one with other areas, or without a distinct kind.
     pub fn may_claim(&self, rules: &HeaderRules) -> bool {
         self.queue.is_empty()
-            && self.queue.request().encoding == BatchEncoding::Compact
             && rules.distinct_kinds().0 & !self.queue.request().distinct_kinds.0 == 0
             && self.retraction_digest == rules.compute_retraction_digest()
-            && self.filtering_digest.is_none_or(|digest| digest == rules.filtering_digest())
+            && self.filtering_digest == rules.filtering_digest()
     }
 
     /// Returns what the peer may conclude from this node's claim `own`. Returns `None` if that says no more than the last

@@ -17,7 +17,7 @@ use cairn_model::completeness::{
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::grid::Tile;
 use cairn_model::header_block::{BlockKey, HeaderBlock};
-use cairn_model::header_message::{BatchEncoding, HeaderBatch, HeaderClaim};
+use cairn_model::header_message::{HeaderBatch, HeaderClaim};
 use cairn_model::header_storage::{HeaderWrite, RestoredHeaders, WrittenHeaders};
 use cairn_model::item::Item;
 use cairn_model::value::KindSet;
@@ -407,19 +407,14 @@ impl HeaderTable {
     /// Leaves the skipped aliases of the stored `batch` out of later requests, unless this node would still take some of
     /// them by its own clock.
     pub fn insert_skipped(&mut self, batch: &HeaderBatch, rules: &HeaderRules, now: Timestamp) {
-        let mut until = Omissions::from_encoded(&batch.skipped_until);
-        let has_only_summaries = batch.encoding() == BatchEncoding::Envelopes;
-        if has_only_summaries {
-            until.record_omission(rules.get_summary_kinds(), now);
-        }
+        let until = Omissions::from_encoded(&batch.skipped_until);
         if batch.skipped.is_empty() || until.exceeds_limits(rules.distinct_kinds(), &rules.list_speculation_starts(now))
         {
             return;
         }
-        for (index, word) in batch.skipped.iter().enumerate() {
+        for (word, zone) in batch.skipped.iter().zip(&batch.skipped_zones) {
             // A robot requests skipped aliases again when it declares a zone of their block's stored members.
-            let is_stored = |zone: &u64| self.index.has_zone(BlockKey::from_word(*word), Zone(*zone));
-            if has_only_summaries || batch.skipped_zones.get(index).is_some_and(is_stored) {
+            if self.index.has_zone(BlockKey::from_word(*word), Zone(*zone)) {
                 self.index.insert_skipped(*word);
             }
         }

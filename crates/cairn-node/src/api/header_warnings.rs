@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use cairn_model::Timestamp;
 use cairn_model::fleet::{NodeId, Role};
-use cairn_model::header_codec::GROUPED_HEADER_FORMAT;
 
 use super::convert::{convert_time, get_node_name};
 use crate::{NodeError, NodeHandle};
@@ -29,10 +28,9 @@ pub async fn list_header_warnings(handle: &NodeHandle) -> Result<Vec<String>, No
         count => format!("{count} nodes, such as {:?}", get_node_name(&fleet, nodes[0])),
     };
 
-    let (mut crowded_nodes, mut old_nodes) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    let mut crowded_nodes = BTreeMap::<_, Vec<_>>::new();
     for (node, health) in reports {
         health.crowding_source.inspect(|source| crowded_nodes.entry(NodeId(*source as u16)).or_default().push(node));
-        old_nodes.extend((health.header_format < Some(GROUPED_HEADER_FORMAT.into())).then_some(node));
     }
     let mut warnings = Vec::new();
     for (source, nodes) in crowded_nodes {
@@ -57,14 +55,6 @@ pub async fn list_header_warnings(handle: &NodeHandle) -> Result<Vec<String>, No
             get_node_name(&fleet, gaps[0].get_source()),
             convert_time(earliest_at),
             convert_time(latest_at)
-        ));
-    }
-    if fleet.header_format >= GROUPED_HEADER_FORMAT && !old_nodes.is_empty() {
-        warnings.push(format!(
-            "hazard headers can fail to reach {}, because release 0.2.0 cannot verify the manifest's header format {}; \
-             upgrade to this release",
-            describe_nodes(&old_nodes),
-            fleet.header_format
         ));
     }
     if let Some(budget) = budget

@@ -4,18 +4,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cairn_model::completeness::{CompletenessMark, CompletenessMarks};
-use cairn_model::envelope::Envelope;
 use cairn_model::fleet::Fleet;
 use cairn_model::grid::{Cell, Position, Region};
 use cairn_model::header_block::BlockKey;
-use cairn_model::header_codec::GROUPED_HEADER_FORMAT;
-use cairn_model::header_message::{AliasWord, BatchEncoding, append_envelope, split_envelopes};
+use cairn_model::header_codec::{CompactBatch, CompactBlock, GROUPED_HEADER_FORMAT};
+use cairn_model::header_message::AliasWord;
 use cairn_model::header_storage::{HeaderWrite, WrittenHeaders};
 use cairn_model::item::CHUNK_BYTES;
 use cairn_model::observation::Metadata;
 use cairn_model::transfer::TransferClass;
 use cairn_model::value::Kind;
 use cairn_store::Store;
+use prost::Message as _;
 
 use crate::support::*;
 
@@ -24,12 +24,10 @@ pub fn write_headers(store: &Store, write: HeaderWrite) -> WrittenHeaders {
 }
 
 pub fn receive_envelopes<'a>(store: &Store, encoded: impl IntoIterator<Item = &'a [u8]>) -> WrittenHeaders {
-    let mut content = Vec::new();
-    encoded.into_iter().for_each(|bytes| append_envelope(&mut content, bytes));
-    write_headers(
-        store,
-        HeaderWrite::Receive { sender: ROBOT, encoding: BatchEncoding::Envelopes, content: content.into() },
-    )
+    let mut block = CompactBlock::new(get_key(0));
+    block.envelopes = encoded.into_iter().map(Bytes::copy_from_slice).collect();
+    let content = CompactBatch { blocks: vec![block] }.encode_to_vec().into();
+    write_headers(store, HeaderWrite::Receive { sender: ROBOT, content })
 }
 
 /// Deletes the block of 64 aliases that has `sequence`.
@@ -55,11 +53,12 @@ fn get_cell() -> Cell {
     Cell::from_position(create_metadata(0).position, create_fleet().model.resolution)
 }
 
-/// Returns the headers below sequence 128 that a peer of release 0.2.0 can get.
+/// Returns the headers below sequence 128 that a peer can get.
 fn list_stored_sequences(store: &Store) -> Vec<u32> {
     let words = [0, 64].map(|sequence| get_key(sequence).to_word(u64::MAX));
-    let envelopes = split_envelopes(store.read_header_batch(&words, BatchEncoding::Envelopes).unwrap().bytes);
-    envelopes.map(|bytes| Envelope::parse(bytes).unwrap().alias().sequence).collect()
+    let (content, peer_disk) = (store.read_header_batch(&words).unwrap().bytes, Disk::new(SATELLITE));
+    let written = write_headers(&open_store(&peer_disk), HeaderWrite::Receive { sender: ROBOT, content });
+    written.headers.iter().flat_map(|word| word.iter()).map(|alias| alias.sequence).collect()
 }
 
 fn count_summaries(store: &Store) -> usize {
@@ -82,9 +81,9 @@ fn sign_group(store: &Store, samples: &[Sample]) {
 
 /// Returns the result, and the size of the batch.
 fn relay_block(sender: &Store, receiver: &Store, word: AliasWord) -> (WrittenHeaders, usize) {
-    let batch = sender.read_header_batch(&[word], BatchEncoding::Compact).unwrap();
+    let batch = sender.read_header_batch(&[word]).unwrap();
     assert!(batch.is_whole);
-    let write = HeaderWrite::Receive { sender: ROBOT, encoding: BatchEncoding::Compact, content: batch.bytes.clone() };
+    let write = HeaderWrite::Receive { sender: ROBOT, content: batch.bytes.clone() };
     (write_headers(receiver, write), batch.bytes.len())
 }
 
@@ -151,7 +150,7 @@ fn a_correction_of_an_unknown_kind_travels_and_gets_its_kind_from_a_later_manife
     let word = get_key(0).to_word(0b111);
     assert_eq!(relay_block(&origin, &relay, word).0.headers, [word]);
     assert_eq!(relay.find_corrections([hazard_id]).unwrap().len(), 1);
-    assert_eq!(relay.read_header_batch(&[word], BatchEncoding::Compact).unwrap().uncounted_header_count, 1);
+    assert_eq!(list_stored_sequences(&relay), [0, 1, 2]);
 
     let mut fleet = Fleet::clone(&create_fleet());
     fleet.model.kinds.extend(["terrain_scan", "withdrawal"].map(|name| Kind::new(name, 1.0, 3600.0)));
@@ -294,9 +293,6 @@ fn a_group_and_its_summaries_cross_two_relays_without_their_payloads() {
     assert_eq!(receiver.find_aliases(samples[9].envelope.id()).unwrap(), create_set(9..10));
     assert_eq!(count_summaries(&receiver), 10);
 
-    // A peer of release 0.2.0 gets only the headers whose own signatures are here.
-    receive_sample(&relay, &samples[3]).unwrap();
-    assert_eq!(list_stored_sequences(&relay), [3]);
     delete_header_block(&receiver, 0);
     assert_eq!(count_summaries(&receiver), 0);
 }

@@ -10,9 +10,7 @@ use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::grid::{Cell, Position, Resolution, Tile};
 use cairn_model::header_block::{BlockKey, HeaderBlock, HeaderEntry, get_header_allocated_bytes};
 use cairn_model::header_codec::GROUPED_HEADER_FORMAT;
-use cairn_model::header_message::{
-    AliasWord, BatchEncoding, EncodedHeaders, HeaderBody, append_envelope, split_envelopes,
-};
+use cairn_model::header_message::{AliasWord, EncodedHeaders, HeaderBody};
 use cairn_model::header_storage::{HeaderQuota, HeaderWrite, RestoredHeaders, WrittenHeaders};
 use cairn_model::item::Item;
 use cairn_model::message::Message;
@@ -128,8 +126,6 @@ pub struct TestNode {
     pub is_previous_release: bool,
     /// Received envelopes of this alias fail verification.
     pub rejected_alias: Option<Alias>,
-    /// What its peers read in its messages.
-    pub newest_encoding: BatchEncoding,
     storage_bytes: u64,
     pub marks: CompletenessMarks,
     state: Bytes,
@@ -195,7 +191,6 @@ impl TestFleet {
             exchange: create_exchange(NodeId(index), 1 << 32, &manifest, RestoredHeaders::default(), &AliasSet::new()),
             headers: BTreeSet::new(),
             blocks: BTreeMap::new(),
-            newest_encoding: BatchEncoding::Compact,
             payloads: AliasSet::new(),
             retired: AliasSet::new(),
             manifest: manifest.clone(),
@@ -393,7 +388,6 @@ impl TestFleet {
                 let Ok(Some(Message::Headers(mut message))) = Message::parse(bytes) else {
                     panic!("not a header message")
                 };
-                message.set_newest_encoding(self.get_node(peer).newest_encoding);
                 match message.body.as_mut().filter(|_| self.nodes[peer.index()].is_previous_release) {
                     Some(HeaderBody::Claim(claim)) => claim.version = 0,
                     Some(HeaderBody::Batch(batch)) => batch.skipped_zones.clear(),
@@ -435,20 +429,16 @@ impl TestFleet {
                     if self.has_header(id, alias) {
                         row.resize(HEADER_ROW_BYTES, 0);
                         self.traffic.entry((id, peer)).or_default().header_count += 1;
-                    } else if self.has_summary(id, alias) && message.get_encoding() == BatchEncoding::Compact {
+                    } else if self.has_summary(id, alias) {
                         row.resize(SUMMARY_ROW_BYTES, 0);
                     } else {
                         is_whole = false;
                         continue;
                     }
-                    append_envelope(&mut bytes, &row);
+                    bytes.put_u16(row.len() as u16);
+                    bytes.put_slice(&row);
                 }
-                (
-                    peer,
-                    message
-                        .with_content(EncodedHeaders { bytes: bytes.into(), is_whole, ..Default::default() })
-                        .into_bytes(),
-                )
+                (peer, message.with_content(EncodedHeaders { bytes: bytes.into(), is_whole }).into_bytes())
             }
             Action::WriteHeaders { id: write_id, write } => {
                 return self.get_node(id).writes.push_back((write_id, write));
@@ -471,11 +461,12 @@ impl TestFleet {
             |alias| get_entry(alias, !node.manifest.model.is_distinct(Some(self.captures[&alias].entry.kind)));
         let mut entries = Vec::new();
         match write {
-            HeaderWrite::Receive { content, .. } => {
-                entries.extend(split_envelopes(content).map(|mut row| {
-                    let is_summary = row.len() == SUMMARY_ROW_BYTES;
-                    get_entry(Alias { stream: StreamId(row.get_u64()), sequence: row.get_u32() }, is_summary)
-                }));
+            HeaderWrite::Receive { mut content, .. } => {
+                while let Ok(row_bytes) = content.try_get_u16().map(usize::from) {
+                    let mut row = content.split_to(row_bytes);
+                    let alias = Alias { stream: StreamId(row.get_u64()), sequence: row.get_u32() };
+                    entries.push(get_entry(alias, row_bytes == SUMMARY_ROW_BYTES));
+                }
                 written.has_rejections =
                     entries.extract_if(.., |entry| Some(entry.alias) == node.rejected_alias).count() > 0;
             }

@@ -13,7 +13,6 @@ use std::collections::BTreeMap;
 use cairn_model::alias::AliasSet;
 use cairn_model::completeness::UNLIMITED_SINCE;
 use cairn_model::fleet::{NodeId, Role};
-use cairn_model::header_message::BatchEncoding;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -335,16 +334,6 @@ fn a_robot_passes_its_summaries_and_its_claim_to_another_for_the_ground_that_it_
     assert!(fleet.has_summary(ROVER, scan));
     let expected = fleet.find_completeness(SCOUT, 0, HOLE).unwrap();
     assert_eq!([0, 3].map(|site| fleet.find_completeness(ROVER, site, HOLE)), [Some(expected), None]);
-}
-
-#[test]
-fn a_peer_of_the_previous_release_gets_headers_and_neither_summaries_nor_claims() {
-    let mut fleet = TestFleet::new();
-    fleet.get_node(ROVER).newest_encoding = BatchEncoding::Envelopes;
-    let [scan, hole] = [SCAN, HOLE].map(|kind| fleet.capture_observation(SCOUT, kind, 0));
-    relay_through_station(&mut fleet);
-    assert!(fleet.has_header(ROVER, hole) && !fleet.has_summary(ROVER, scan));
-    assert_eq!(fleet.find_completeness(ROVER, 0, HOLE), None);
 }
 
 #[test]

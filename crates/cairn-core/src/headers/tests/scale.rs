@@ -1,11 +1,10 @@
 //! The index and the queue at the size of a fleet's backlog.
 
-use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, StreamId};
 use cairn_model::fleet::NodeId;
 use cairn_model::grid::Resolution;
 use cairn_model::header_block::{BlockKey, HeaderBlock};
-use cairn_model::header_message::{AliasWord, BatchEncoding};
+use cairn_model::header_message::AliasWord;
 use cairn_model::value::KindSet;
 use cairn_model::zone::Zone;
 use prost::Message as _;
@@ -13,7 +12,7 @@ use prost::Message as _;
 use super::harness::{HOLE, START};
 use crate::headers::index::HeaderIndex;
 use crate::headers::queue::{AgeLimits, HeaderQueue, PeerAliases, PeerRequest};
-use crate::headers::scope::{ByPriority, Scope};
+use crate::headers::scope::Scope;
 
 /// Odd sequences are scans, and even ones are holes.
 const SCAN_BITS: u64 = 0xAAAA_AAAA_AAAA_AAAA;
@@ -48,9 +47,8 @@ fn with_ten_million_items_a_request_is_small_and_only_the_difference_is_queued()
 
     let missing = Alias { stream: StreamId::new(NodeId(7), 1), sequence: 1000 };
     known.remove(missing);
-    let by_priority = ByPriority { speculative: Timestamp::MIN, declared: Timestamp::MIN };
-    let limits = AgeLimits { by_priority, by_source: Default::default(), by_kind: Vec::new() };
-    let (aliases, scope, encoding) = (PeerAliases::Known(known), Scope::default(), BatchEncoding::Compact);
+    let limits = AgeLimits { speculative_until: None, by_source: Default::default(), by_kind: Vec::new() };
+    let (aliases, scope) = (PeerAliases::Known(known), Scope::default());
     let mut queue = HeaderQueue::new(
         &index,
         PeerRequest {
@@ -62,7 +60,6 @@ fn with_ten_million_items_a_request_is_small_and_only_the_difference_is_queued()
             distinct_kinds,
             all_kinds: distinct_kinds,
             resolution: Resolution::Ten,
-            encoding,
         },
     );
     assert_eq!(queue.pop_batch(&index, usize::MAX).aliases, [AliasWord::from_alias(missing)]);

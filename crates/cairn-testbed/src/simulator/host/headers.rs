@@ -69,7 +69,7 @@ impl Host<'_> {
             is_whole &= word.bits & !(sent.headers | sent.summaries) == 0;
         }
         let padding_bytes = size_bytes.saturating_sub(content.len());
-        let message = message.with_content(EncodedHeaders { bytes: content.into(), is_whole, ..Default::default() });
+        let message = message.with_content(EncodedHeaders { bytes: content.into(), is_whole });
         self.send_padded_message(peer, message.into_bytes(), padding_bytes)
     }
 
