@@ -5,8 +5,10 @@ Its map kept the old ground's entries, and lacked the new ground's.
 
 **Cause.** A cursor covered only the manifest's areas and kinds. The node compared the new ground's earlier answer, which the client never had, with its present one.
 
-**Fix.** A cursor has a hash of the request's ground and kinds, and another hash gets the whole answer. It leaves out a route's times, and [`since`](watch-ignores-changed-since.md): a client that computes a time anew for each watch would never wait.
+**Fix.** A cursor has a hash of the request's ground and kinds, and another hash gets the whole answer. It leaves out [`since`](watch-ignores-changed-since.md), which has its own comparison.
 
-**Test.** `a_watch_of_other_ground_or_kinds_than_its_cursor_gets_the_whole_answer` in crates/cairn/tests/api/watches.rs.
+**Wrong guess.** Until 0.4.0 the hash also left out a route's `times`, because they select no entry, and a client that computes them anew for each watch never waits. But they decide `passed_at`: an audit on a real node got one that was an hour late. A check of the other members found `limit` and `max_bytes`: the watch after a truncated answer sent only changes, so the client never got the omitted entries. Both now reset, and the hash destructures the requests exhaustively, so a new member does not compile until it is handled.
 
-**Cost.** A watch whose ground differs in every request returns at once, like a query.
+**Test.** `a_watch_of_other_ground_or_kinds_than_its_cursor_gets_the_whole_answer` and the two tests after it, in crates/cairn/tests/api/watches.rs.
+
+**Cost.** A watch whose ground or times differ in every request returns at once, like a query.

@@ -8,14 +8,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::{Arc, Weak};
 
-use cairn_client::{Route, Select};
+use cairn_client::{QueryRequest, Route, Select, WatchRequest};
 use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
 use cairn_model::fleet::{Area, Fleet};
 use cairn_store::Store;
 use geo::CoordsIter;
 use parking_lot::Mutex;
-use serde_json::Value;
 
 use super::cursor::{format_cursor, resolve_cursor_of_disk};
 use super::matches::Matches;
@@ -61,18 +60,23 @@ fn hash_geometry(area: &Area) -> u64 {
     hasher.finish()
 }
 
-/// Hashes the members of a query or watch that name its ground, kinds and selection. A route's times select no entry.
-pub fn hash_request(
-    area: Option<&str>,
-    geometry: Option<&Value>,
-    route: Option<&Route>,
-    kinds: Option<&[String]>,
-    select: Option<Select>,
-) -> i64 {
+/// Hashes what decides the entries of a watch, except `since`, which the cursor has in full. The patterns are exhaustive, so
+/// that a new member of a request cannot be overlooked.
+pub fn hash_request(request: &WatchRequest) -> i64 {
+    let WatchRequest { area, geometry, route, kinds, select, since: _, cursor: _, timeout_s: _ } = request;
+    let route = route.as_ref().map(|Route { geometry, buffer_m, times }| (geometry, buffer_m.to_bits(), times));
     let mut hasher = DefaultHasher::new();
-    let route = route.map(|route| (&route.geometry, route.buffer_m.to_bits()));
-    (area, geometry, route, kinds.map(BTreeSet::from_iter), select == Some(Select::All)).hash(&mut hasher);
+    (area, geometry, route, kinds.as_ref().map(BTreeSet::from_iter), *select == Some(Select::All)).hash(&mut hasher);
     hasher.finish().cast_signed()
+}
+
+/// Returns the [`hash_request`] of the watch that continues the answer to `request`. A watch has no limits, so none continues
+/// an answer that they have truncated.
+pub fn hash_query(request: &QueryRequest, is_truncated: bool) -> i64 {
+    let QueryRequest { area, geometry, route, kinds, since, select, limit, max_bytes } = request.clone();
+    let hash =
+        hash_request(&WatchRequest { area, geometry, route, kinds, since, select, cursor: None, timeout_s: None });
+    if is_truncated && (limit.is_some() || max_bytes.is_some()) { !hash } else { hash }
 }
 
 impl AnswerCursor {

@@ -6,7 +6,7 @@ use cairn_client::{Answer, GeoJsonType, QueryRequest};
 use cairn_model::Timestamp;
 use cairn_model::ranking::Query;
 
-use super::answer_cursor::{AnswerCursor, hash_request};
+use super::answer_cursor::{AnswerCursor, hash_query};
 use super::archive::CatchUpCheck;
 use super::connections::Connection;
 use super::convert::convert_time;
@@ -58,13 +58,7 @@ fn compute_answer(context: &Context, request: &QueryRequest) -> ApiResult<Respon
     let mut contact_starts =
         snapshot.plan.iter_contacts(node.id(), now, Timestamp::MAX).map(|contact| contact.start_at);
     let cursor = AnswerCursor::new(&matches, context.cursor_history.get_rules(fleet), query.since);
-    let request_hash = hash_request(
-        request.area.as_deref(),
-        request.geometry.as_ref(),
-        request.route.as_ref(),
-        request.kinds.as_deref(),
-        request.select,
-    );
+    let request_hash = hash_query(request, matches.ranking.is_truncated);
     let summary = Answer {
         r#type: GeoJsonType::FeatureCollection,
         answered_at: convert_time(now),

@@ -113,13 +113,7 @@ impl Watch {
     fn start(context: &Context, request: WatchRequest) -> ApiResult<Self> {
         let store = context.node.store();
         let fleet = context.node.get_snapshot().fleet.clone();
-        let request_hash = hash_request(
-            request.area.as_deref(),
-            request.geometry.as_ref(),
-            request.route.as_ref(),
-            request.kinds.as_deref(),
-            request.select,
-        );
+        let request_hash = hash_request(&request);
         let since = request.since.map(jiff::Timestamp::as_millisecond);
         let cursor = match &request.cursor {
             Some(text) => context.cursor_history.resolve_cursor(store, text, request_hash)?,

@@ -94,6 +94,52 @@ async fn a_watch_of_other_ground_or_kinds_than_its_cursor_gets_the_whole_answer(
 }
 
 #[tokio::test]
+async fn a_watch_with_other_route_times_equals_a_new_query() {
+    let node = TestNode::start_robot();
+    let client = node.build_client(Scope::Write);
+    let parameters = build_parameters("hole", 0);
+    client.put_observation(&parameters, "text/plain", "hazard").await.unwrap();
+    let PutParameters { lat, lon, captured_at, .. } = parameters;
+    let query_route = |delay_s: Option<u64>| {
+        let times =
+            delay_s.map(|delay_s| [delay_s, delay_s + 600].map(|s| captured_at + Duration::from_secs(s)).into());
+        QueryRequest::for_route(Route { times, ..Route::new(&[[lon - 0.01, lat], [lon + 0.01, lat]], 20.0) })
+    };
+    let mut view = client.query_area(&query_route(None)).await.unwrap();
+    for (delay_s, is_changed) in [(Some(3600), true), (Some(60), true), (Some(60), false), (None, true)] {
+        let query = query_route(delay_s);
+        let request = WatchRequest { timeout_s: Some(0.0), ..WatchRequest::after_answer(&query, &view) };
+        let changes = client.watch_area(&request).await.unwrap();
+        assert_eq!(changes.has_changes(), is_changed, "delay_s {delay_s:?}");
+        view.apply_changes(changes);
+        let expected = client.query_area(&query).await.unwrap();
+        assert_eq!(view.features[0].properties.passed_at, expected.features[0].properties.passed_at);
+    }
+}
+
+#[tokio::test]
+async fn a_watch_after_a_truncated_query_gets_the_whole_answer() {
+    let node = TestNode::start_robot();
+    let client = node.build_client(Scope::Write);
+    for age_hours in 0..3 {
+        client.put_observation(&build_parameters("hole", age_hours), "text/plain", "hazard").await.unwrap();
+    }
+    let unlimited = QueryRequest::for_area("valley");
+    let expected = client.query_area(&unlimited).await.unwrap();
+    for (limit, max_bytes, is_truncated) in [(Some(2), None, true), (None, Some(6), true), (Some(3), Some(18), false)] {
+        let query = QueryRequest { limit, max_bytes, ..unlimited.clone() };
+        let mut view = client.query_area(&query).await.unwrap();
+        for is_reset in [is_truncated, false] {
+            let request = WatchRequest { timeout_s: Some(0.0), ..WatchRequest::after_answer(&query, &view) };
+            let changes = client.watch_area(&request).await.unwrap();
+            assert_eq!(changes.has_changes(), is_reset, "{query:?}");
+            view.apply_changes(changes);
+            assert_eq!(summarize_entries(&view), summarize_entries(&expected), "{query:?}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_watch_with_another_since_or_select_equals_a_new_query() {
     let mut node = TestNode::start_robot();
     let client = node.build_client(Scope::Write);
