@@ -142,13 +142,17 @@ pub fn hash_retracted_periods(fleet: &Fleet) -> Vec<u64> {
     hashes
 }
 
-/// Returns one hash of the retractions that hide headers from answers, but not from a table: ids and contested periods.
+/// Returns one hash of the retractions that change answers, but not a table: ids, contested periods and unconfirmed sources.
 pub fn hash_filtering_retractions(fleet: &Fleet) -> u64 {
     let mut hasher = blake3::Hasher::new();
     fleet.retractions.id_prefixes.iter().for_each(|prefix| _ = hasher.update(&prefix.to_be_bytes()));
     let contested = fleet.retractions.contested_periods.iter();
     for (name, start, end) in BTreeSet::from_iter(contested.map(|(_, name, period)| (name, period.start, period.end))) {
         hasher.update([start, end].map(i64::to_be_bytes).as_flattened()).update(name.as_bytes());
+    }
+    for source in BTreeSet::from_iter(&fleet.retractions.unconfirmed_sources) {
+        hasher.update(&source.node.0.to_be_bytes()).update(source.contested_name.as_deref().unwrap_or("").as_bytes());
+        source.confirmed_id_prefixes.iter().for_each(|prefix| _ = hasher.update(&prefix.to_be_bytes()));
     }
     u64::from_be_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }

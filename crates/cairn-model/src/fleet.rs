@@ -145,7 +145,16 @@ impl FromIterator<Area> for Areas {
     }
 }
 
-/// Observations that the operator has removed from rankings. They are still archived.
+/// A revoked robot whose observations the operator has not confirmed as a whole.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct UnconfirmedSource {
+    pub node: NodeId,
+    /// The `source` of its headers, if it shares its index with another node.
+    pub contested_name: Option<String>,
+    pub confirmed_id_prefixes: BTreeSet<u64>,
+}
+
+/// Observations that the operator has removed from rankings, or that hide no others. They are still archived.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Retractions {
     pub id_prefixes: BTreeSet<u64>,
@@ -160,6 +169,7 @@ pub struct Retractions {
     /// By revoked station: when the operator signed the revocation, or its cutoff if that is later. The first release
     /// recorded no such time.
     pub revocation_times: BTreeMap<NodeId, Timestamp>,
+    pub unconfirmed_sources: Vec<UnconfirmedSource>,
 }
 
 impl Retractions {
@@ -179,6 +189,22 @@ impl Retractions {
             *node == stream.source() && self.stream_sources.get(&stream).is_none_or(|source| source == name)
         });
         periods.map(|(_, period)| period).chain(contested.map(|(_, _, period)| period))
+    }
+
+    /// Returns whether the observation is a revoked robot's, and lacks the operator's confirmation. Its capture time may be
+    /// false, so it stays listed, but hides and supersedes only observations of the same robot.
+    pub fn is_unconfirmed(&self, id_prefix: u64, stream: StreamId) -> bool {
+        self.unconfirmed_sources.iter().any(|source| {
+            let own_name = || source.contested_name.as_ref().zip(self.stream_sources.get(&stream));
+            source.node == stream.source()
+                && own_name().is_none_or(|(name, stream_name)| name == stream_name)
+                && !source.confirmed_id_prefixes.contains(&id_prefix)
+        })
+    }
+
+    /// Returns whether both streams are of one robot.
+    pub fn has_same_source(&self, left: StreamId, right: StreamId) -> bool {
+        left.source() == right.source() && self.stream_sources.get(&left) == self.stream_sources.get(&right)
     }
 
     /// Returns whether the periods of `stream` depend on an entry that `stream_sources` lacks.

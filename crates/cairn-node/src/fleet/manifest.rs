@@ -3,6 +3,7 @@
 //! A field that ends in `_number` holds the number of the manifest that last changed the values beside it, or 0 if
 //! none did or the first release signed the change. [`merge`] uses these to tell a later change from an old backup.
 
+mod confirmations;
 mod difference;
 mod displaced;
 mod merge;
@@ -23,6 +24,7 @@ use cairn_model::value::{Kind, MAX_KIND_COUNT, ValueModel};
 use geo::{LineString, Polygon};
 use prost::Message;
 
+use self::confirmations::ConfirmationEntry;
 pub use self::difference::format_time;
 pub use self::displaced::DisplacedEntry;
 pub use self::publication::Publication;
@@ -73,6 +75,8 @@ struct SettingsPage {
     max_unheard_stations: u32,
     #[prost(uint64, tag = "12")]
     max_unheard_number: u64,
+    #[prost(message, repeated, tag = "13")]
+    confirmations: Vec<ConfirmationEntry>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -446,7 +450,8 @@ impl Manifest {
         let SettingsPage { created_at, cycle_ms, cell_resolution, kinds, .. } = self.settings.clone();
         let resolution = Resolution::try_from(u8::try_from(cell_resolution)?)?;
         let kinds = kinds.into_iter().map(KindEntry::into_kind);
-        let mut retractions = Retractions::default();
+        let mut retractions =
+            Retractions { unconfirmed_sources: self.list_unconfirmed_sources(), ..Retractions::default() };
         for Retraction { target: entry, .. } in self.retractions.iter().filter(|retraction| !retraction.is_undone) {
             if let Some(prefix) = entry.id.first_chunk() {
                 retractions.id_prefixes.insert(u64::from_be_bytes(*prefix));

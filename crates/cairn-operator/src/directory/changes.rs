@@ -96,6 +96,19 @@ impl Operator {
         })
     }
 
+    /// Lets `ids` of the revoked robot `name`, or all its observations if `ids` is empty, hide and supersede those of other
+    /// robots. The latter ends when the revocation or its cutoff changes.
+    pub fn confirm_observations(&mut self, name: &str, ids: &[[u8; 32]]) -> Result<()> {
+        self.list_source_indexes(name)?;
+        self.change_manifest(|manifest, number| manifest.confirm_observations(name, ids, number))
+    }
+
+    /// Undoes the confirmations of `ids`, or all those of the robot `name` if `ids` is empty.
+    pub fn undo_confirmations(&mut self, name: &str, ids: &[[u8; 32]]) -> Result<()> {
+        self.list_source_indexes(name)?;
+        self.change_manifest(|manifest, number| manifest.undo_confirmations(name, ids, number))
+    }
+
     /// Returns at least one index. There are several if a node that has lost its index was enrolled again.
     fn list_source_indexes(&self, name: &str) -> Result<Vec<NodeId>> {
         let indexes = self.manifest.list_source_indexes(name);

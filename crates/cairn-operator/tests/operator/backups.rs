@@ -5,6 +5,7 @@ use std::path::Path;
 use cairn_model::fleet::Role;
 use cairn_model::record::{Audience, Record};
 use cairn_node::fleet::certificates::read_key;
+use cairn_node::fleet::manifest::Manifest;
 use cairn_node::fleet::pages::{FileVersion, PageSet, Section, encode_record_file};
 use cairn_node::fleet::{HeldPages, Keyring};
 use cairn_operator::Operator;
@@ -138,6 +139,42 @@ fn max_unheard_stations_is_validated_and_survives_a_backup() {
         let (pulled, _) = Operator::pull_records(backup_directory.path(), operator.list_records()).unwrap();
         assert_eq!(pulled.get_fleet().unwrap().max_unheard_stations, count);
     }
+}
+
+/// Returns the confirmed id prefixes of each robot that is not confirmed as a whole.
+fn list_unconfirmed(manifest: &Manifest) -> Vec<Vec<u64>> {
+    let sources = manifest.to_fleet().unwrap().retractions.unconfirmed_sources;
+    sources.into_iter().map(|source| Vec::from_iter(source.confirmed_id_prefixes)).collect()
+}
+
+#[test]
+fn confirmations_survive_a_backup_and_end_with_their_revocation() {
+    let (base, mut operator) = create_fleet();
+    assert_error(operator.confirm_observations("robot", &[]), "is not a revoked robot");
+    operator.revoke_node("robot", 5).unwrap();
+    assert_error(operator.undo_confirmations("robot", &[]), "no observation of \"robot\" is confirmed");
+    let too_many: Vec<_> =
+        (0..1025_u32).map(|index| std::array::from_fn(|byte| index.to_be_bytes()[byte % 4])).collect();
+    assert_error(operator.confirm_observations("robot", &too_many), "1025 confirmed ids exceed the limit of 1024");
+    let (id, prefix) = ([1; 32], u64::from_be_bytes([1; 8]));
+    for (is_undo, ids, expected) in
+        [(false, &[id][..], vec![vec![prefix]]), (false, &[], vec![]), (true, &[], vec![vec![]]), (false, &[], vec![])]
+    {
+        let (backup_directory, mut backup) = copy_directory(base.path());
+        let change = if is_undo { Operator::undo_confirmations } else { Operator::confirm_observations };
+        change(&mut operator, "robot", ids).unwrap();
+        (2..5).for_each(|variant| make_change(&mut backup, 5, variant));
+        assert_error(backup.check_descent(&merge_records(operator.list_records())), "confirm");
+        let node_pages = merge_records([operator.list_records(), backup.list_records()].concat());
+        assert_eq!(list_unconfirmed(&node_pages.to_manifest().unwrap()), expected);
+        drop(backup);
+        let (pulled, _) = Operator::pull_records(backup_directory.path(), operator.list_records()).unwrap();
+        assert_eq!(list_unconfirmed(pulled.get_manifest()), expected);
+    }
+    operator.undo_revocation("robot").unwrap();
+    assert_eq!(list_unconfirmed(operator.get_manifest()).len(), 0);
+    operator.revoke_node("robot", 5).unwrap();
+    assert_eq!(list_unconfirmed(operator.get_manifest()).len(), 1, "the confirmation applies to a later revocation");
 }
 
 /// Returns the pages of a node that has received `records`.

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::header_codec::GROUPED_HEADER_FORMAT;
-use cairn_model::observation::EXTENDED_HEADER_FORMAT;
+use cairn_model::observation::{EXTENDED_HEADER_FORMAT, ObservationId};
 use cairn_model::plan::ContactPlan;
 use cairn_node::address::LinkAddress;
 use cairn_node::fleet::abbreviate_list;
@@ -36,6 +36,16 @@ pub enum Change {
         force: bool,
         /// Readmit a node that was revoked by mistake
         #[arg(long, conflicts_with_all = ["cutoff", "force"])]
+        undo: bool,
+    },
+    /// Let a revoked robot's observations hide and supersede those of other robots again
+    Confirm {
+        /// The revoked robot
+        name: String,
+        /// The observations to confirm [default: all; only for a robot whose key nobody else has had]
+        ids: Vec<ObservationId>,
+        /// Withdraw the confirmations of these ids, or all of the robot's
+        #[arg(long)]
         undo: bool,
     },
     /// Issue a new key and certificate for a node
@@ -97,10 +107,22 @@ fn apply_change(operator: &mut Operator, change: Change) -> Result<()> {
                  publish a plan with other peers first, or pass --force"
             );
             operator.revoke_node(&name, cutoff.as_millisecond())?;
-            if operator.get_fleet()?.iter_role(Role::Station).count() < 2 {
+            let fleet = operator.get_fleet()?;
+            if fleet.retractions.unconfirmed_sources.iter().any(|source| fleet.nodes[source.node.index()].name == name)
+            {
+                print_line(format!(
+                    "The corrections and scans of {name:?} now replace nothing of other robots. If nobody else has had its \
+                     key, restore them with `cairn fleet confirm`."
+                ))?;
+            }
+            if fleet.iter_role(Role::Station).count() < 2 {
                 eprintln!("warning: fewer than two stations remain, so nothing can be saved until another is enrolled");
             }
             Ok(())
+        }
+        Change::Confirm { name, ids, undo } => {
+            let ids: Vec<_> = ids.iter().map(|id| id.0).collect();
+            if undo { operator.undo_confirmations(&name, &ids) } else { operator.confirm_observations(&name, &ids) }
         }
         Change::ReplaceKey { name, undo: true } => operator.restore_key(&name),
         Change::ReplaceKey { name, undo: false } => {

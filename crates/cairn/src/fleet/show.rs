@@ -56,6 +56,7 @@ struct ManifestView {
     nodes: Vec<NodeView>,
     kinds: Vec<KindView>,
     retractions: Vec<String>,
+    confirmations: Vec<String>,
     areas: Vec<String>,
 }
 
@@ -105,6 +106,7 @@ impl ManifestView {
             nodes: nodes.collect(),
             kinds: kinds.collect(),
             retractions: manifest.iter_retracted().map(|target| manifest.describe_retraction(target)).collect(),
+            confirmations: manifest.describe_confirmations(),
             areas: fleet.areas.iter().map(|area| area.name.clone()).collect(),
         })
     }
@@ -134,8 +136,10 @@ impl ManifestView {
             format_table(["NODE", "ROLE", "ADDRESS", "KEY", "REVOKED FROM"], nodes),
             format_table(["KIND", "WEIGHT", "HALF LIFE S", "DISTINCT", "MAX AGE S"], kinds),
         ];
-        if !self.retractions.is_empty() {
-            sections.push(format_table(["RETRACTED"], self.retractions.iter().map(|text| [text.clone()])));
+        for (title, targets) in [("RETRACTED", &self.retractions), ("CONFIRMED", &self.confirmations)] {
+            sections.extend(
+                (!targets.is_empty()).then(|| format_table([title], targets.iter().map(|text| [text.clone()]))),
+            );
         }
         sections.join("\n\n")
     }

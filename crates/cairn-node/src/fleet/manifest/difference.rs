@@ -1,6 +1,6 @@
 //! What distinguishes two manifests, in words for the operator.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use cairn_model::Timestamp;
 
@@ -15,6 +15,7 @@ impl Manifest {
         }
         self.list_setting_changes(next, &mut changes);
         self.list_retraction_changes(next, &mut changes);
+        self.list_confirmation_changes(next, &mut changes);
         self.list_area_changes(next, &mut changes);
         changes
     }
@@ -61,6 +62,12 @@ impl Manifest {
             let targets = including.iter_retracted().filter(|target| !excluded.contains(target));
             changes.extend(targets.map(|target| format!("{verb} {}", including.describe_retraction(target))));
         }
+    }
+
+    fn list_confirmation_changes(&self, next: &Self, changes: &mut Vec<String>) {
+        let [own, next] = [self, next].map(|manifest| BTreeSet::from_iter(manifest.describe_confirmations()));
+        changes.extend(next.difference(&own).map(|target| format!("confirm {target}")));
+        changes.extend(own.difference(&next).map(|target| format!("undo the confirmation of {target}")));
     }
 
     /// Returns the targets of the retractions that are not undone.

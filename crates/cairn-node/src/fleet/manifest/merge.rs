@@ -11,6 +11,7 @@ use anyhow::Result;
 use cairn_model::record::Record;
 use prost::Message;
 
+use super::confirmations::merge_confirmations;
 use super::{
     KindEntry, ListPage, MEMBERS_PER_PAGE, Manifest, MemberEntry, Publication, Retraction, RetractionEntry,
     SettingsPage,
@@ -195,6 +196,7 @@ impl SettingsPage {
                 (other.max_unheard_stations, other.max_unheard_number);
             is_changed = true;
         }
+        is_changed |= merge_confirmations(&mut self.confirmations, &other.confirmations);
         let mut lacks_kind = false;
         for entry in &other.kinds {
             let mut own = self.kinds.iter_mut().find(|own| own.name == entry.name);
