@@ -35,8 +35,9 @@ pub trait Signer: Send + Sync {
     }
 }
 
-/// The upper 16 bits of the `part` of the operator records that list nodes, kinds and retractions, and of those that repeat
-/// a revocation.
+/// The upper 16 bits of the `part` of the operator records that list pages, nodes, kinds and retractions, and of those that
+/// repeat a revocation.
+pub const ROOT_SECTION: u32 = 0;
 pub const MEMBERS_SECTION: u32 = 1;
 pub const SETTINGS_SECTION: u32 = 2;
 pub const RETRACTIONS_SECTION: u32 = 3;
@@ -51,6 +52,8 @@ impl RecordKind {
     pub const DEMAND: Self = Self(20);
     pub const RECEIPT: Self = Self(30);
     pub const ARCHIVE: Self = Self(35);
+    /// What a station holds, for the other stations' claims about headers.
+    pub const STATION_STATE: Self = Self(37);
     pub const LEASE: Self = Self(40);
     pub const BOOKING: Self = Self(50);
     pub const RELAY_REQUEST: Self = Self(55);
@@ -97,7 +100,7 @@ impl RecordKey {
     /// authentic and which receipts count, so they travel directly behind the incarnations records.
     pub fn is_membership_page(self) -> bool {
         self.kind == RecordKind::OPERATOR
-            && matches!(self.split_operator_subject().1 >> 16, MEMBERS_SECTION | REVOCATIONS_SECTION)
+            && matches!(self.split_operator_subject().1 >> 16, ROOT_SECTION | MEMBERS_SECTION | REVOCATIONS_SECTION)
     }
 
     /// Returns whether this is a page of the manifest whose versions a node merges, if the highest lacks a change.

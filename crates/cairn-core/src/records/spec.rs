@@ -102,6 +102,12 @@ impl RecordSpec {
                 is_custody_claim: true,
                 ..base
             },
+            RecordKind::STATION_STATE => Self {
+                authors: STATIONS,
+                lifetime: Lifetime::LimitedOnSatellites,
+                robot_relevance: RobotRelevance::Never,
+                ..base
+            },
             RecordKind::LEASE => Self { authors: CARRIERS, lifetime: Lifetime::WhileRecent, ..base },
             RecordKind::BOOKING => Self {
                 authors: CARRIERS,
