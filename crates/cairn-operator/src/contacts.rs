@@ -73,7 +73,7 @@ pub struct ContactRow {
 
 impl ContactRow {
     /// Returns a full-duplex link without delay or loss. The caller sets its nodes and its period.
-    pub(crate) fn from_rates(rate_ab_mbps: f64, rate_ba_mbps: f64) -> Self {
+    pub fn from_rates(rate_ab_mbps: f64, rate_ba_mbps: f64) -> Self {
         Self {
             start_s: 0.0,
             end_s: 0.0,

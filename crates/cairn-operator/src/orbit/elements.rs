@@ -96,7 +96,7 @@ impl Orbit {
 /// Returns near-polar circular orbits whose planes span 180 degrees: six planes of ten for 60 satellites.
 pub fn build_walker_star(satellite_count: usize, epoch: Timestamp) -> Result<Vec<Orbit>> {
     let datetime = sgp4::chrono::DateTime::from_timestamp_millis(epoch).context("epoch is out of range")?.naive_utc();
-    let plane_count = (satellite_count as f64 * 0.6).sqrt().round() as usize;
+    let plane_count = count_walker_planes(satellite_count);
     let build_orbit = |index: usize| {
         let elements = Elements {
             object_name: None,
@@ -120,6 +120,11 @@ pub fn build_walker_star(satellite_count: usize, epoch: Timestamp) -> Result<Vec
         Orbit::new(format!("satellite-{index}"), elements)
     };
     (0..satellite_count).map(build_orbit).collect()
+}
+
+/// In [`build_walker_star`], a satellite's plane is its index modulo this count, and its index gives its order there.
+pub fn count_walker_planes(satellite_count: usize) -> usize {
+    (satellite_count as f64 * 0.6).sqrt().round() as usize
 }
 
 /// Reads two-line elements, with or without name lines, or OMM as JSON, XML, KVN or CSV.

@@ -5,13 +5,18 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 use rand_distr::Exp1;
 
+use super::station_faults::generate_station_faults;
 use super::{GenerateOptions, Purpose, create_rng, round_to_decimals};
-use crate::scenario::{Fault, FaultKind, Scenario};
+use crate::scenario::{ContactRow, Fault, FaultKind, Scenario};
 
 /// The mean duration of one period of bad weather at a station.
 const MEAN_WEATHER_OUTAGE_S: f64 = 7200.0;
 /// The bounds of a slow pass's rate, as shares of its published rate.
 const SLOW_RATE_FACTORS: std::ops::Range<f64> = 0.3..0.9;
+/// The same for a station's pass.
+const SLOW_FEEDER_RATE_FACTORS: std::ops::Range<f64> = 0.15..0.7;
+/// The time at which a robot's satellite radio fails, as a share of the scenario's duration.
+const RADIO_FAILURE_TIME_SHARE: f64 = 0.25;
 /// The bounds of the time at which a lost satellite stops, as shares of the scenario's duration.
 const LOSS_TIME_SHARES: std::ops::Range<f64> = 0.25..0.75;
 
@@ -21,6 +26,8 @@ pub fn generate_faults(scenario: &Scenario, options: &GenerateOptions) -> Vec<Fa
     faults.extend(generate_pass_faults(scenario, options));
     faults.extend(generate_weather_outages(scenario, options));
     faults.extend(generate_satellite_losses(scenario, options));
+    faults.extend(generate_slow_feeders(scenario, options));
+    faults.extend(generate_station_faults(scenario, options));
     faults.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
     faults
 }
@@ -32,28 +39,47 @@ fn generate_station_outage(scenario: &Scenario, options: &GenerateOptions) -> Ve
     stations.map(|node| Fault { start_s: 0.0, end_s: Some(outage_s), node, kind }).collect()
 }
 
-/// Each pass of a satellite over a robot fails or slows down independently of the others.
+/// Each pass of a robot fails or slows down independently of the others. The first robots have the radios that fail.
 fn generate_pass_faults(scenario: &Scenario, options: &GenerateOptions) -> Vec<Fault> {
     let mut rng = create_rng(options.seed, Purpose::PassFaults, [0, 0]);
+    let failed_radio_count = (options.failed_radio_share * options.robots as f64).round() as usize;
+    let radio_failure_s = RADIO_FAILURE_TIME_SHARE * scenario.settings.duration_s;
+    let is_robot_pass =
+        |contact: &&ContactRow| contact.is_published && scenario.get_role(contact.node_a) == Role::Robot;
     let mut faults = Vec::new();
-    for contact in &scenario.contacts {
-        let roles = [contact.node_a, contact.node_b].map(|node| scenario.get_role(node));
-        if !roles.contains(&Role::Robot) || !roles.contains(&Role::Satellite) {
-            continue;
-        }
+    for contact in scenario.contacts.iter().filter(is_robot_pass) {
         let sample: f64 = rng.random();
         let rate_factor = round_to_decimals(rng.random_range(SLOW_RATE_FACTORS), 2);
         let peer = Some(contact.node_b);
-        let kind = if sample < options.failed_pass_share {
+        let has_failed_radio = contact.node_a.index() < failed_radio_count && contact.start_s >= radio_failure_s;
+        let kind = if has_failed_radio || sample < options.failed_pass_share {
             FaultKind::LinkDown { peer }
         } else if sample < options.failed_pass_share + options.slow_pass_share {
             FaultKind::LinkSlow { peer, rate_factor }
         } else {
             continue;
         };
-        faults.push(Fault { start_s: contact.start_s, end_s: Some(contact.end_s), node: contact.node_a, kind });
+        faults.push(build_contact_fault(contact, kind));
     }
     faults
+}
+
+/// Each pass of a station slows down independently of the others.
+fn generate_slow_feeders(scenario: &Scenario, options: &GenerateOptions) -> Vec<Fault> {
+    let mut rng = create_rng(options.seed, Purpose::FeederFaults, [0, 0]);
+    let is_feeder = |contact: &&ContactRow| {
+        [contact.node_a, contact.node_b].map(|node| scenario.get_role(node)) == [Role::Station, Role::Satellite]
+    };
+    let draw_fault = |contact: &ContactRow| {
+        let rate_factor = round_to_decimals(rng.random_range(SLOW_FEEDER_RATE_FACTORS), 2);
+        let kind = FaultKind::LinkSlow { peer: Some(contact.node_b), rate_factor };
+        rng.random_bool(options.slow_feeder_share).then(|| build_contact_fault(contact, kind))
+    };
+    scenario.contacts.iter().filter(is_feeder).filter_map(draw_fault).collect()
+}
+
+fn build_contact_fault(contact: &ContactRow, kind: FaultKind) -> Fault {
+    Fault { start_s: contact.start_s, end_s: Some(contact.end_s), node: contact.node_a, kind }
 }
 
 /// Each station's weather alternates between clear and bad periods of exponential length. A pass that starts in a

@@ -5,8 +5,10 @@ mod disruptions;
 mod encounters;
 mod grants;
 mod kinds;
+mod network;
 mod options;
 mod routes;
+mod station_faults;
 mod terrain;
 #[cfg(test)]
 mod tests;
@@ -24,7 +26,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-pub use options::GenerateOptions;
+pub use options::{Backbone, GenerateOptions};
 
 use crate::scenario::{NodeRow, Scenario, Settings};
 use captures::CaptureModel;
@@ -65,6 +67,8 @@ enum Purpose {
     PassFaults,
     Weather,
     SatelliteLosses,
+    FeederFaults,
+    StationFaults,
 }
 
 fn create_rng(seed: u64, purpose: Purpose, indexes: [u64; 2]) -> ChaCha8Rng {
@@ -87,6 +91,13 @@ pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario> {
         "--lost-satellites {} exceeds the satellite count of {}",
         options.lost_satellites,
         orbits.len()
+    );
+    let faulty_count: usize =
+        [options.dead_stations, options.wiped_stations, options.cut_stations].into_iter().map(usize::from).sum();
+    ensure!(
+        faulty_count <= options.stations,
+        "--dead-stations, --wiped-stations and --cut-stations sum to {faulty_count}, above --stations {}",
+        options.stations
     );
     let model = read_value_model(options.kinds.as_deref(), resolution)?;
     let capture_model = CaptureModel::new(options, &model)?;
@@ -129,12 +140,13 @@ pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario> {
         duration_s,
         warmup_s: (duration_s * options.warmup_share).round(),
         cycle_s: orbits.iter().map(Orbit::get_period_s).fold(0.0, f64::max).round(),
-        is_overloaded: false,
+        is_overloaded: options.overloaded,
         model,
     };
     let visits = routes.into_iter().flat_map(|route| route.visits).collect();
     let mut scenario =
         Scenario { settings, nodes, contacts, observations, areas: terrain.areas, visits, faults: Vec::new() };
+    network::apply_topology(&mut scenario, options);
     scenario.faults = disruptions::generate_faults(&scenario, options);
     Ok(scenario)
 }

@@ -8,6 +8,14 @@ use clap::Parser;
 
 use crate::scenario::MAX_DURATION_S;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Backbone {
+    /// Each pair
+    Mesh,
+    /// Each station and its two neighbours
+    Ring,
+}
+
 /// The parser checks each range; code that sets a field directly must stay within it.
 #[derive(Clone, Debug, Parser)]
 #[command(about = None, long_about = None)]
@@ -27,6 +35,9 @@ pub struct GenerateOptions {
     /// Take all station links down, unannounced, for this long from the start
     #[arg(long, default_value_t = 0.0, value_parser = parse_within(0.0..=MAX_HOURS))]
     pub station_outage_hours: f64,
+    /// State that the links cannot carry all data to every station, which waives rule A of promise 5
+    #[arg(long)]
+    pub overloaded: bool,
 
     /// Robot count; the generated region grows with it
     #[arg(long, help_heading = "Fleet", default_value_t = 400, value_parser = parse_within(1..=60_000_usize))]
@@ -117,10 +128,39 @@ pub struct GenerateOptions {
     /// Satellites that stop for good during the middle half of the scenario, and stay in the schedule
     #[arg(long, help_heading = "Disruptions", default_value_t = 0)]
     pub lost_satellites: usize,
+    /// Share of stations' passes that run at 0.15 to 0.7 of their published rate
+    #[arg(long, help_heading = "Disruptions", default_value_t = 0.0, value_parser = parse_within(0.0..=1.0))]
+    pub slow_feeder_share: f64,
+    /// Share of the robots whose passes all fail after a quarter of the scenario
+    #[arg(long, help_heading = "Disruptions", default_value_t = 0.0, value_parser = parse_within(0.0..=1.0))]
+    pub failed_radio_share: f64,
+    /// Stations that stop for good after an eighth of the scenario, and stay in the manifest and the schedule
+    #[arg(long, help_heading = "Disruptions", default_value_t = 0)]
+    pub dead_stations: u8,
+    /// Stations that lose their disk after five eighths of the scenario
+    #[arg(long, help_heading = "Disruptions", default_value_t = 0)]
+    pub wiped_stations: u8,
+    /// Stations that have only their passes during the middle half of the scenario
+    #[arg(long, help_heading = "Disruptions", default_value_t = 0)]
+    pub cut_stations: u8,
+    /// Restart each station that is not dead, wiped or cut at this interval [default: never]
+    #[arg(long, help_heading = "Disruptions", value_parser = parse_within(0.25..=MAX_HOURS))]
+    pub station_restart_hours: Option<f64>,
 
     /// Choose the passes as `cairn plan choose` does. Otherwise a provider grants them, without regard to recall
     #[arg(long, help_heading = "Links")]
     pub choose_passes: bool,
+    /// Which stations have terrestrial links
+    #[arg(long, help_heading = "Links", value_enum, default_value_t = Backbone::Mesh)]
+    pub backbone: Backbone,
+    /// Rate of the permanent links between neighbours in an orbital plane; 0 for none
+    #[arg(long, help_heading = "Links", default_value_t = 0.0, value_parser = parse_within(0.0..=1e6))]
+    #[arg(conflicts_with = "orbits")]
+    pub crosslink_mbps: f64,
+    /// Satellites store nothing: each pass connects its robot to a station
+    #[arg(long, help_heading = "Links")]
+    #[arg(conflicts_with_all = ["lost_satellites", "weather_outage_share", "slow_feeder_share", "crosslink_mbps"])]
+    pub bent_pipe: bool,
     #[command(flatten)]
     pub links: LinkOptions,
 }

@@ -215,3 +215,60 @@ fn size_can_follow_value() {
     let offered_bytes: f64 = scenario.observations.iter().map(|row| f64::from(row.size_bytes)).sum();
     assert!((offered_bytes / 8e9 - 1.0).abs() < 0.1, "{offered_bytes}");
 }
+
+fn count_contacts(scenario: &Scenario, roles: [Role; 2]) -> usize {
+    scenario.contacts.iter().filter(|row| [row.node_a, row.node_b].map(|node| scenario.get_role(node)) == roles).count()
+}
+
+#[test]
+fn ring_and_crosslinks_give_each_node_two_neighbours() {
+    let scenario = generate_with("--robots 2 --hours 1 --backbone ring --crosslink-mbps 10");
+    for role in [Role::Station, Role::Satellite] {
+        for node in scenario.iter_role(role) {
+            let rows = scenario.contacts.iter().filter(|row| row.has_node(node));
+            assert_eq!(rows.filter(|row| scenario.get_role(row.get_peer(node)) == role).count(), 2);
+        }
+    }
+    let pair = generate_with("--robots 2 --hours 1 --backbone ring --stations 2");
+    assert_eq!(count_contacts(&pair, [Role::Station; 2]), 1);
+}
+
+#[test]
+fn bent_pipe_leads_each_pass_to_a_station() {
+    let arguments = "--robots 4 --hours 3 --failed-pass-share 1";
+    let (plain, directory) = (generate_with(arguments), tempfile::tempdir().unwrap());
+    generate_with(&format!("{arguments} --bent-pipe")).write(directory.path()).unwrap();
+    let scenario = Scenario::load(directory.path()).unwrap();
+    let pass_count = count_contacts(&plain, [Role::Robot, Role::Satellite]);
+    assert_eq!((scenario.nodes.len(), scenario.faults.len()), (16, pass_count));
+    assert_eq!(count_contacts(&scenario, [Role::Robot, Role::Station]), pass_count);
+    assert_eq!(count_contacts(&scenario, [Role::Station; 2]), 66);
+    assert!(parse_options("--bent-pipe --lost-satellites 1").is_err());
+}
+
+#[test]
+fn each_station_has_one_kind_of_fault() {
+    let arguments =
+        "--robots 2 --hours 8 --dead-stations 1 --wiped-stations 1 --cut-stations 1 --station-restart-hours 4";
+    let scenario = generate_with(&format!("{arguments} --stations 4"));
+    let summarize_faults = |node| {
+        let faults = scenario.faults.iter().filter(|fault| fault.node == node);
+        faults.map(|fault| fault.end_s.map(|end_s| (end_s - fault.start_s) as u32)).collect::<Vec<_>>()
+    };
+    let mut durations_s: Vec<_> = scenario.iter_role(Role::Station).map(summarize_faults).collect();
+    durations_s.sort();
+    assert_eq!(durations_s, [vec![None], vec![Some(60); 2], vec![Some(1200)], vec![Some(14_400); 3]]);
+    let error = generate_scenario(&parse_options(&format!("{arguments} --stations 2")).unwrap()).err().unwrap();
+    assert!(error.to_string().ends_with("sum to 3, above --stations 2"), "{error}");
+}
+
+#[test]
+fn failed_radios_and_slow_feeders_strike_their_own_passes() {
+    let scenario = generate_with("--robots 4 --hours 8 --failed-radio-share 0.25 --slow-feeder-share 1");
+    let count_faults = |node| scenario.faults.iter().filter(|fault| fault.node == node).count();
+    let late_pass_count =
+        scenario.contacts.iter().filter(|row| row.node_a == NodeId(0) && row.start_s >= 7200.0).count();
+    assert_eq!([NodeId(0), NodeId(1)].map(count_faults), [late_pass_count, 0]);
+    let slow_count = scenario.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::LinkSlow { .. })).count();
+    assert_eq!(slow_count, count_contacts(&scenario, [Role::Station, Role::Satellite]));
+}

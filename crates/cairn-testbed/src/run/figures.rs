@@ -3,6 +3,7 @@
 use rayon::prelude::*;
 use serde_json::{Map, Value, json};
 
+use super::clearance::Clearance;
 use super::recall::{EntryScore, score_entries};
 use super::{LinkRow, PutStatus, Run, Time};
 use crate::scenario::{Scenario, get_tail_count};
@@ -44,6 +45,8 @@ const MAX_OVERESTIMATE: f64 = 0.2;
 fn summarize_recall(scenario: &Scenario, run: &Run) -> Value {
     let mut scores = score_entries(scenario, run);
     let header_recall = compute_mean(scores.iter().filter_map(|score| score.header_recall));
+    let clearances: Vec<_> = scores.iter().map(|score| score.clearance).collect();
+    let passed = clearances.iter().filter(|clearance| **clearance != Clearance::Refused);
     scores.retain(|score| score.total.get_recall().is_some());
     let sum_scores = |get_term: fn(&EntryScore) -> f64| scores.iter().map(get_term).sum::<f64>();
     let compute_recall_by_notice = |is_announced| {
@@ -64,6 +67,8 @@ fn summarize_recall(scenario: &Scenario, run: &Run) -> Value {
         "announced_recall": compute_recall_by_notice(true),
         "unannounced_recall": compute_recall_by_notice(false),
         "header_recall": header_recall,
+        "cleared_share": compute_mean(clearances.iter().map(|clearance| f64::from(*clearance == Clearance::Cleared))),
+        "false_clearance_share": compute_mean(passed.map(|clearance| f64::from(*clearance == Clearance::False))),
         "estimate_error": compute_mean(estimate_errors.iter().map(|error| error.abs())),
         "constant_estimate_error": compute_mean(recalls.iter().map(|recall| (recall - median_recall).abs())),
         "overestimated_share": compute_mean(estimate_errors.iter().map(|error| f64::from(*error > MAX_OVERESTIMATE))),
@@ -107,7 +112,7 @@ fn summarize_archive(scenario: &Scenario, run: &Run) -> Value {
         "lost_count": run.count_lost(),
         "peak_unsaved_count": count_peak_unsaved(scenario, run),
         "saved_share": saved_bytes.iter().sum::<f64>() / offered_bytes.iter().sum::<f64>(),
-    "tail_saved_share": compute_tail_share(&saved_bytes, &offered_bytes),
+        "tail_saved_share": compute_tail_share(&saved_bytes, &offered_bytes),
         "save_latency_p50_s": compute_quantile(&mut save_latencies_s, 0.5, f64::ceil),
         "save_latency_p99_s": compute_quantile(&mut save_latencies_s, 0.99, f64::ceil),
         "replication_latency_max_s": compute_quantile(&mut replication_latencies_s, 1.0, f64::ceil),

@@ -3,6 +3,7 @@
 //! A driver records facts in a [`History`], which reduces them to a [`Run`], from which a [`Report`] is computed.
 
 mod analysis;
+mod clearance;
 mod completeness;
 mod coverage;
 pub(crate) mod downloads;

@@ -1,14 +1,12 @@
 //! Scores each entry's answer against everything that the fleet had captured.
 
 use super::Run;
+use super::clearance::{Clearance, compute_hazard_threshold, judge_clearance};
 use super::coverage::CoverageIndex;
 use super::entry::{Entry, evaluate_entries};
 use super::header_recall::compute_header_share;
 use crate::scenario::Scenario;
 
-/// An observation is a hazard if `weight * importance` is at least this share of the largest weight. It is 0.6, less
-/// the rounding error of a 32-bit importance.
-const HAZARD_WEIGHT_SHARE: f64 = 0.6 * (1.0 - 1e-7);
 /// A smaller ideal gain counts as zero.
 const MIN_IDEAL_GAIN: f64 = 1e-9;
 
@@ -34,6 +32,7 @@ pub(super) struct EntryScore {
     pub known_hazard_count: u32,
     pub header_recall: Option<f64>,
     pub estimated_recall: Option<f64>,
+    pub clearance: Clearance,
 }
 
 /// Returns the scores of the entries at or after the warm-up.
@@ -41,14 +40,16 @@ pub(super) fn score_entries(scenario: &Scenario, run: &Run) -> Vec<EntryScore> {
     let index = CoverageIndex::new(scenario, &run.outcomes);
     let compute_coverage = |area: usize| index.compute_coverage(&scenario.areas[area]);
     evaluate_entries(scenario, run, compute_coverage, |entry| {
-        let estimated_recall = run.find_answer(entry.visit_index as usize).and_then(|answer| answer.estimated_recall);
-        Some(EntryScore { estimated_recall, ..score_entry(scenario, entry) })
+        let answer = run.find_answer(entry.visit_index as usize);
+        let estimated_recall = answer.and_then(|answer| answer.estimated_recall);
+        let clearance = judge_clearance(scenario, entry, answer.map_or(&[], |answer| &answer.completeness));
+        Some(EntryScore { estimated_recall, clearance, ..score_entry(scenario, entry) })
     })
 }
 
 fn score_entry(scenario: &Scenario, entry: &Entry<'_>) -> EntryScore {
     let (visit, kinds) = (entry.visit, &scenario.settings.model.kinds);
-    let hazard_weight = kinds.iter().map(|kind| kind.weight).fold(0.0, f64::max) * HAZARD_WEIGHT_SHARE;
+    let hazard_weight = compute_hazard_threshold(scenario);
     // Per slot, the largest value among: all observations, the robot's own, the answer, and hazards.
     let mut best = vec![[0.0_f64; 4]; entry.slot_count];
     for candidate in &entry.candidates {

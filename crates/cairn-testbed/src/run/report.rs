@@ -78,6 +78,7 @@ impl fmt::Display for Report {
                 ],
             ),
             ("  by kind", &self.iter_kind_keys().collect::<Vec<_>>()),
+            ("Check", &[("cleared share", "cleared_share"), ("false clearances", "false_clearance_share")]),
             (
                 "Archive",
                 &[

@@ -106,3 +106,33 @@ fn the_trace_must_explain_each_header() {
     let expected_rules = ["header outside its contact", "header sent before received"];
     assert_violations(&finish_history(builder, &[0], -1.0..390.0), &expected_rules);
 }
+
+#[test]
+fn an_entry_is_cleared_if_recent_claims_of_every_kind_pass_and_no_older_hazard_is_missing() {
+    let compute_shares = |kinds: &[&str], period_s: std::ops::Range<f64>, headers: &[u32]| {
+        let edits =
+            [("visits.csv", "990,1000", "990,3700"), ("scenario.toml", "half_life_s = 500", "half_life_s = 1000")];
+        let mut builder = create_history(&edits);
+        let state_claim = |kind: &&str| StatedCompleteness {
+            kind: kind.to_string(),
+            station: "south".into(),
+            since_s: period_s.start,
+            through_s: period_s.end,
+        };
+        let completeness = kinds.iter().map(state_claim).collect();
+        builder.get_recorder(ROVER).record_answer(Answer {
+            headers: headers.to_vec(),
+            completeness,
+            ..Answer::default()
+        });
+        let (scenario, run) = builder.finish_without_answer();
+        let report = Report::compute(&scenario, &run);
+        ["cleared_share", "false_clearance_share"].map(|key| report.get_figure(key))
+    };
+    // The scan is too light to be a hazard.
+    assert_eq!(compute_shares(&["hole", "scan"], -300.0..100.0, &[0]), [Some(1.0), Some(0.0)]);
+    assert_eq!(compute_shares(&["hole", "scan"], -300.0..100.0, &[1]), [Some(0.0), Some(1.0)]);
+    assert_eq!(compute_shares(&["hole"], -300.0..100.0, &[0]), [Some(0.0), None]);
+    assert_eq!(compute_shares(&["hole", "scan"], -299.0..100.0, &[0]), [Some(0.0), None]);
+    assert_eq!(compute_shares(&["hole", "scan"], -300.0..99.0, &[0]), [Some(0.0), None]);
+}
