@@ -9,10 +9,13 @@
 //!    lists all again twice per cycle, because the hub may have lost some, and the robot evicted others.
 //! 3. The hub requests the needed ones that it lacks, and the robot sends them in the air time that its uploads leave.
 //! 4. The hub sends the robot needed copies until it has [`STOCK_COUNT`], so that its next uplinks are not idle either.
+//!    Those that the robot's planned contacts can pass on precede prefetch, and the others are spare.
 //! 5. Both withdraw the copies that later receipts cover. The robot often brings those after its first list.
 //!
 //! Both also exchange all receipts, archive summaries and bookings, if those are few. Two robots only do steps 2 and 4.
 //! No message grows with the fleet or the archive. See journal/relay.md.
+
+mod capacity;
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -29,6 +32,7 @@ use cairn_model::transfer::{Deadline, Priority, TransferClass};
 use prost::Message as _;
 use rustc_hash::FxHashMap;
 
+use self::capacity::compute_relay_capacity;
 use crate::context::Context;
 use crate::durability::exposed_copies::ExposedCopies;
 use crate::durability::ledger::ReceiptLedger;
@@ -252,6 +256,8 @@ struct LinkState {
     has_invitation: bool,
     /// What the peer has stated in [`RelayNeed::precedes_prefetch`].
     precedes_prefetch: bool,
+    /// What remains of the peer's [`RelayNeed::max_relay_bytes`].
+    relay_bytes: Option<u64>,
     /// Whether the peer has stated [`RelayNeed::takes_records`].
     takes_records: bool,
     /// Whether the receipts have exceeded [`MAX_RECEIPT_SHARE`]. They will not become fewer during this pass.
@@ -323,6 +329,7 @@ impl RobotRelay {
     ) -> Result<(), ProtocolError> {
         let state = self.links.entry(peer).or_default();
         state.precedes_prefetch = need.precedes_prefetch;
+        state.relay_bytes = need.max_relay_bytes;
         state.takes_records |= need.takes_records;
         state.max_receipt_bytes = need.max_receipt_bytes;
         state.routine_receipt_bytes = need.max_receipt_bytes / ROUTINE_RECEIPT_DIVISOR;
@@ -479,16 +486,41 @@ impl RobotRelay {
         }
     }
 
-    /// Returns the candidate for an `item` that [`Self::poll_spare_copies`] has selected for `link`.
-    pub fn create_candidate(&self, context: &Context, link: &Link, item: &Arc<Item>) -> TransferCandidate {
-        if link.peer_role() == Role::Robot {
-            let is_urgent = self.has_running_target && self.precedes_prefetch(link.peer());
-            let class = if is_urgent { TransferClass::Replication } else { TransferClass::Spare };
-            return match self.view.as_ref().and_then(|view| view.exposed.compute_priority(item, class)) {
-                Some(priority) => TransferCandidate::new(item, priority),
-                None => create_relay_candidate(context, item, class),
-            };
+    /// Returns the candidates for the `items` that [`Self::poll_spare_copies`] has selected for `link`.
+    pub fn create_candidates<'a>(
+        &mut self,
+        context: &Context,
+        link: &Link,
+        items: impl Iterator<Item = &'a Arc<Item>>,
+    ) -> Vec<TransferCandidate> {
+        if link.peer_role() != Role::Robot {
+            return items.map(|item| self.create_upload(context, item)).collect();
         }
+        let state = self.links.entry(link.peer()).or_default();
+        let is_urgent = self.has_running_target && state.precedes_prefetch;
+        let class = if is_urgent { TransferClass::Replication } else { TransferClass::Spare };
+        let (mut exposed, mut others) = (Vec::new(), Vec::new());
+        for item in items {
+            match self.view.as_ref().and_then(|view| view.exposed.compute_priority(item, class)) {
+                Some(priority) => exposed.push(TransferCandidate::new(item, priority)),
+                None => others.push(create_relay_candidate(context, item, class)),
+            }
+        }
+        if let Some(free_bytes) = state.relay_bytes.as_mut().filter(|_| is_urgent) {
+            others.sort_by_key(|candidate| Reverse(candidate.priority));
+            for candidate in &mut others {
+                if *free_bytes == 0 {
+                    candidate.priority.class = TransferClass::Spare;
+                }
+                *free_bytes = free_bytes.saturating_sub(candidate.item.size_bytes.into());
+            }
+        }
+        exposed.append(&mut others);
+        exposed
+    }
+
+    /// Returns the candidate for an `item` that a hub has requested from this robot.
+    fn create_upload(&self, context: &Context, item: &Arc<Item>) -> TransferCandidate {
         // A copy that a neighbour asks for relays the item too, and scores more than this.
         let max_score = context.tuning().min_predicted_score * get_reference_score(&context.config);
         let penalty_count = [&self.sent, &self.disputed].iter().filter(|set| set.contains(item.alias)).count();
@@ -503,13 +535,13 @@ impl RobotRelay {
 
     /// Returns the candidates for the held members of `aliases`. Not for a station, which must first load their items.
     pub fn list_candidates(
-        &self,
+        &mut self,
         context: &Context,
         inventory: &Inventory,
         link: &Link,
         aliases: &AliasSet,
     ) -> Vec<TransferCandidate> {
-        inventory.iter_items(aliases).map(|item| self.create_candidate(context, link, item)).collect()
+        self.create_candidates(context, link, inventory.iter_items(aliases))
     }
 
     /// Sends the messages that are due on `link`, and returns the payloads to queue on it.
@@ -604,10 +636,14 @@ impl RobotRelay {
             if previous.is_none() {
                 // This robot may be the only route of receipts to an origin, and stations of 0.3.0 know no other request.
                 let has_configured_budget = context.config.download_budget.bytes_per_day.is_some();
+                let mut unsent = self.accepted[0].clone();
+                unsent.insert_all(&self.accepted[1]);
+                let unsent = unsent.difference(&self.sent).difference(&self.replicated);
                 let need = RelayNeed {
                     precedes_prefetch: true,
                     takes_records: state.allowance_bytes.is_none() || !has_configured_budget,
                     max_receipt_bytes: state.allowance_bytes.unwrap_or(0) / RECEIPT_BUDGET_DIVISOR,
+                    max_relay_bytes: compute_relay_capacity(context, inventory, link, &unsent),
                     ..RelayNeed::default()
                 };
                 link.send_urgent(Message::RelayNeed(need));

@@ -316,7 +316,7 @@ pub struct RelayNeed {
     /// The listed observations that no station needs relayed.
     #[prost(message, required, tag = "2")]
     pub replicated: EncodedAliasSet,
-    /// Whether relayed copies go to the sender ahead of prefetch. A robot says so if its uplink has been idle.
+    /// Whether relayed copies go to the sender ahead of prefetch. A hub says so while a target is running.
     #[prost(bool, tag = "4")]
     pub precedes_prefetch: bool,
     /// Asks for all receipts and relay bookings on the rest of this link. A robot with a download budget does not.
@@ -326,6 +326,10 @@ pub struct RelayNeed {
     /// has `needs_receipts`, and otherwise a twenty-fifth of them.
     #[prost(uint64, tag = "6")]
     pub max_receipt_bytes: u64,
+    /// What a robot's planned contacts can pass on beyond its uploads. Further relays do not precede prefetch. 0.4.0 states
+    /// no limit.
+    #[prost(uint64, optional, tag = "7")]
+    pub max_relay_bytes: Option<u64>,
 }
 
 /// The stations to which the sending station has open links that keep up with its new observations.
@@ -336,6 +340,21 @@ pub struct Neighbors {
     /// The stations to which its link lags behind its others.
     #[prost(uint32, repeated, tag = "2")]
     pub lagging: Vec<u32>,
+    /// The other stations that open terrestrial links connect to it. 0.4.0 sends none.
+    #[prost(message, repeated, tag = "3")]
+    pub routes: Vec<StationRoute>,
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct StationRoute {
+    #[prost(uint32, tag = "1")]
+    pub station: u32,
+    /// The length of the shortest route over open links.
+    #[prost(uint32, tag = "2")]
+    pub hop_count: u32,
+    /// The same over links that keep up and stations that forward, or 0 if there is no such route.
+    #[prost(uint32, tag = "3")]
+    pub supply_hop_count: u32,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

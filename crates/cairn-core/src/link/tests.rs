@@ -161,7 +161,8 @@ fn create_station_with_second_hop() -> Harness {
     fleet.nodes.push(Member { name: "station-2".into(), role: Role::Station, is_revoked: false });
     station.pass_event(Event::FleetChanged { fleet: fleet.into() });
     station.open_link(SECOND_STATION);
-    station.pass_message(SECOND_STATION, Message::Neighbors(Neighbors { stations: vec![2, 5], lagging: vec![] }));
+    station
+        .pass_message(SECOND_STATION, Message::Neighbors(Neighbors { stations: vec![2, 5], ..Neighbors::default() }));
     station
 }
 

@@ -1,9 +1,10 @@
 //! A station's policy for its terrestrial links: which are slow, which save new items, and when their backlog paces
 //! the satellites.
 //!
-//! A link is *ample* if its rate is at least twice this station's share of what all robots can upload. Only an ample
-//! link paces satellites, because pacing then drains the fleet's backlog faster than robots can add to it. Another link
-//! becomes *slow* once it has a backlog. The station treats a slow link as a dead one that happens to carry some data:
+//! A link is *ample* if its rate is at least twice a station's share of what all robots can upload, for each station whose
+//! uploads it carries. Only an ample link paces satellites, because pacing then drains the fleet's backlog faster than
+//! robots can add to it. Another link becomes *slow* once it has a backlog.
+//! The station treats a slow link as a dead one that happens to carry some data:
 //! satellites and neighbours relay around it. See journal/backpressure.md.
 
 use std::collections::BTreeMap;
@@ -59,6 +60,8 @@ pub struct LinkLoad {
     pub backlog_ms: f64,
     /// Whether it has further payloads that are not yet in its queue.
     pub has_unloaded: bool,
+    /// The number of stations whose uploads it carries.
+    pub source_count: usize,
 }
 
 #[derive(Default)]
@@ -137,7 +140,7 @@ impl Backbone {
         for load in loads {
             let link = self.links.entry(load.peer).or_default();
             let to_cycles = |size_bytes: u64| size_bytes as f64 / load.rate / cycle_ms as f64;
-            if self.ample_rate.is_some_and(|rate| load.rate >= rate) {
+            if self.ample_rate.is_some_and(|rate| load.rate >= rate * load.source_count as f64) {
                 link.ample_at = Some(now);
             }
             let is_ample = link.ample_at.is_some_and(|time| !has_elapsed(now, time, cycle_ms / AMPLE_HOLD_DIVISOR));
@@ -191,9 +194,9 @@ impl Backbone {
         })
     }
 
-    /// Returns the peers that get a new item clearly later than another station does.
-    pub fn iter_lagging(&self) -> impl Iterator<Item = NodeId> {
-        self.links.iter().filter(|(_, link)| link.is_lagging).map(|(peer, _)| *peer)
+    /// Returns whether `peer` gets a new item clearly later than another station does.
+    pub fn is_lagging(&self, peer: NodeId) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.is_lagging)
     }
 
     /// Notes that the link to `peer` has queued old items in the replication class.
@@ -311,6 +314,7 @@ mod tests {
             archive_bytes: waiting_bytes,
             backlog_ms: backlog_cycles * CYCLE_MS as f64,
             has_unloaded: false,
+            source_count: 1,
         }
     }
 
@@ -360,11 +364,7 @@ mod tests {
             let loads = [(PEER, AMPLE_RATE, backlogs_s[0]), (OTHER_PEER, 2.0 * AMPLE_RATE, backlogs_s[1])]
                 .map(|(peer, rate, backlog_s)| create_load(peer, rate, backlog_s * 1000.0 / CYCLE_MS as f64));
             backbone.update_links(&loads, START, CYCLE_MS);
-            assert_eq!(
-                [PEER, OTHER_PEER].map(|peer| backbone.iter_lagging().all(|lagging| lagging != peer)),
-                [expected, true],
-                "{backlogs_s:?}"
-            );
+            assert_eq!([PEER, OTHER_PEER].map(|peer| !backbone.is_lagging(peer)), [expected, true], "{backlogs_s:?}");
         }
     }
 

@@ -13,6 +13,7 @@ mod reachability;
 mod redundant;
 mod relay;
 mod replication;
+mod topology;
 mod upload_request;
 
 use std::cell::LazyCell;
@@ -40,11 +41,12 @@ use self::candidates::CandidateLoader;
 use self::expedited_receipts::ExpeditedReceipts;
 use self::loader::{LoadPurpose, Loader};
 use self::placement::{HolderReport, Horizon, Placement, PlacementView, is_holder_report};
-use self::reachability::{compute_relay_window_bytes, has_live_remote_station, list_remote_stations};
+use self::reachability::{compute_relay_window_bytes, has_live_remote_station};
 use self::redundant::RedundantLoads;
 use self::relay::planner::Relay;
 use self::relay::request::RelayRequester;
 use self::replication::Replication;
+use self::topology::Topology;
 use self::upload_request::UploadRequester;
 use crate::admission::eviction::{SpaceRequest, SpaceStatus, Tier};
 use crate::admission::offers::{OfferDecision, OfferLimits};
@@ -83,6 +85,7 @@ pub struct Station {
     candidates: CandidateLoader,
     replication: Replication,
     backbone: Backbone,
+    topology: Topology,
     arrival_reporter: ArrivalReporter,
     backlog: ReplicationBacklog,
     upload_review_timer: Timer,
@@ -124,6 +127,7 @@ impl Station {
     pub fn new(services: &Services, restored: RestoredArchive) -> Self {
         Self {
             backbone: Backbone::default(),
+            topology: Topology::default(),
             arrival_reporter: ArrivalReporter::default(),
             backlog: ReplicationBacklog::default(),
             upload_review_timer: Timer::default(),
@@ -168,12 +172,11 @@ impl Station {
             let subject = RELAY_SUBJECT_BIT | get_booking_subject(&services.links[peer]);
             self.publish_booking(services, subject, &booking);
         }
-        let remote_stations = list_remote_stations(services, &self.backbone);
-        let load = self.relay.plan_link(services, &self.backlog, peer, &remote_stations);
+        let load = self.relay.plan_link(services, &self.backlog, peer, &self.topology);
         self.loader.replace_backlog(peer, load.required, load.spare);
-        if !remote_stations.is_empty() {
+        if let Some(class) = load.partial_class {
             let link = &mut services.links[peer];
-            let partials = list_partials(&services.context, &services.inventory, link, TransferClass::Replication);
+            let partials = list_partials(&services.context, &services.inventory, link, class);
             link.scheduler_mut().submit(partials, services.context.now, eligible_at);
         }
     }
@@ -202,7 +205,7 @@ impl Station {
         let satellite = load.satellite;
         let now = services.context.now;
         let horizon =
-            if has_live_remote_station(services, &self.backbone) { Horizon::NextStation } else { Horizon::NextSweep };
+            if has_live_remote_station(services, &self.topology) { Horizon::NextStation } else { Horizon::NextSweep };
         let Services { context, inventory, records, links, .. } = services;
         let view = PlacementView { context, index: inventory.index(), records, horizon };
         let (budget_bytes, is_first_plan) = (load.budget_bytes, load.eligible_at.is_none());
@@ -253,9 +256,9 @@ impl Station {
         self.loader.remove_link(link.peer());
         self.expedited_receipts.remove_link(link.peer());
         self.redundant_loads.remove_link(link.peer());
+        self.update_topology(services);
         let Services { context, inventory, links, .. } = services;
         if link.is_backbone() {
-            replication::broadcast_neighbors(context, &self.backbone, links);
             // What the lost peer was sending must now come from the others.
             links.iter_mut().for_each(Link::request_reconciliation);
         } else if !inventory.partials().is_empty() {
@@ -331,11 +334,10 @@ impl Station {
         }
         let was_slow: Vec<_> = links.iter_peers(Role::Station).map(|peer| self.backbone.is_slow(peer)).collect();
         if self.backbone.update_links(
-            &replication::list_link_loads(links, &self.loader, context.now),
+            &replication::list_link_loads(links, &self.loader, &self.topology, context.now),
             context.now,
             context.cycle_ms(),
         ) {
-            replication::broadcast_neighbors(context, &self.backbone, links);
             // A link that has recovered has not queued the replicas that arrived while it was slow.
             let is_fast = |peer, role| role == Role::Station && !self.backbone.is_slow(peer);
             if !links.iter_peers(Role::Station).map(|peer| self.backbone.is_slow(peer)).eq(was_slow) {
@@ -347,6 +349,13 @@ impl Station {
             link.scheduler_mut().set_slow(is_slow);
         }
         self.backbone.poll_draining().for_each(|peer| links[peer].request_reconciliation());
+        self.update_topology(services);
+    }
+
+    fn update_topology(&mut self, Services { context, links, .. }: &mut Services) {
+        if self.topology.update_links(context, links, &self.backbone) {
+            links.select_mut(|_, role| role != Role::Station).for_each(|link| link.invalidate_plan(context.now));
+        }
     }
 
     /// Handles the report of the station `peer` that it has stored `aliases`. Those that this station holds are then saved,
@@ -370,6 +379,10 @@ impl Station {
     fn enqueue_loaded(&mut self, services: &mut Services, peer: NodeId, key: Option<GroupKey>, items: &[Arc<Item>]) {
         let Services { context, ledger, links, robot_relay, .. } = services;
         let Some(link) = links.get_mut(peer) else { return };
+        if link.peer_role() == Role::Robot {
+            let candidates = robot_relay.create_candidates(context, link, items.iter());
+            return link.scheduler_mut().submit(candidates, context.now, Some(context.now));
+        }
         let is_new_link = !has_elapsed(context.now, link.opened_at(), FIRST_COMPARISON_MS);
         let is_old = key.is_some_and(|key| self.backlog.is_old(key));
         let has_missed = is_new_link && key.is_some() && items.iter().any(|item| ledger.is_saved(item.alias));
@@ -390,11 +403,10 @@ impl Station {
                     }
                     candidate
                 }
-                Role::Satellite => match self.relay.compute_priority(context, peer, item) {
+                Role::Satellite | Role::Robot => match self.relay.compute_priority(context, peer, item) {
                     Some(priority) => TransferCandidate::new(item, priority),
                     None => create_relay_candidate(context, item, TransferClass::Spare),
                 },
-                Role::Robot => robot_relay.create_candidate(context, link, item),
             };
             link.scheduler_mut().submit([candidate], context.now, Some(context.now));
         }
@@ -435,7 +447,7 @@ impl RoleHandler for Station {
 
     fn handle_tick(&mut self, services: &mut Services) {
         self.archive
-            .update_restoration_windows(|station| compute_relay_window_bytes(services, &self.backbone, station));
+            .update_restoration_windows(|station| compute_relay_window_bytes(services, &self.topology, station));
         claims::handle_tick(&mut self.archive, services);
         self.backlog.handle_tick(&services.context, &services.ledger, services.inventory.held());
         self.review_backbone(services);
@@ -446,7 +458,7 @@ impl RoleHandler for Station {
         let has_excess_backlog = self.relay.has_excess_backlog();
         if let Some(body) = self.relay_requester.poll_request(
             services,
-            &self.backbone,
+            &self.topology,
             &self.backlog,
             &self.archive,
             has_excess_backlog,
@@ -477,7 +489,7 @@ impl RoleHandler for Station {
         match event {
             LinkEvent::Opened if services.links[peer].is_backbone() => {
                 self.replication.send_digest(services, peer, false);
-                replication::broadcast_neighbors(&services.context, &self.backbone, &mut services.links);
+                self.update_topology(services);
             }
             LinkEvent::Opened if services.links[peer].peer_role() == Role::Satellite => {
                 self.backbone.start_pass(&services.context, peer)
@@ -549,6 +561,7 @@ impl RoleHandler for Station {
                 self.receive_arrivals(services, peer, &aliases.to_set()?)
             }
             Message::Neighbors(neighbors) => {
+                self.topology.receive_neighbors(&services.context, peer, &neighbors);
                 replication::receive_neighbors(&services.context, &mut services.links, peer, &neighbors);
                 let stations = neighbors.stations.iter().map(|station| NodeId(*station as u16));
                 services.headers.set_station_neighbors(peer, stations.collect());
@@ -655,6 +668,7 @@ impl RoleHandler for Station {
     }
 
     fn handle_fleet_change(&mut self, services: &mut Services, has_new_values: bool) {
+        self.topology.compute_routes(&services.context);
         self.archive.handle_fleet_change(&services.create_archive_view());
         if has_new_values {
             self.flood_order = FloodOrder::default();
@@ -724,7 +738,7 @@ impl RoleHandler for Station {
 
     fn list_records(&self, services: &mut Services, satellite: NodeId) -> Vec<RecordVersion> {
         let cycle_ms = services.context.cycle_ms();
-        if has_live_remote_station(services, &self.backbone)
+        if has_live_remote_station(services, &self.topology)
             || !collect_targets(&services.context, &services.records).stations.is_empty()
             || iter_coming_contacts(&services.context, satellite, Role::Satellite, cycle_ms).next().is_some()
         {

@@ -1,56 +1,49 @@
-//! Which stations this one reaches over terrestrial links, and which of the others are probably running.
+//! Which of the stations that terrestrial links do not supply are probably running.
 
 use cairn_model::Timestamp;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::plan::Contact;
 use cairn_model::record::RecordKind;
 
-use super::backbone::Backbone;
+use super::topology::Topology;
 use crate::contacts::{get_payload_rate, iter_coming_contacts};
 use crate::services::Services;
 
 /// A station is presumed alive for this long after its health record has arrived.
 const LIVENESS_CYCLES: i64 = 8;
 
-/// Returns the *remote* stations: those that are more than two open terrestrial links away. Slow links do not count,
-/// and neither do those of a station that is full or whose writes fail, which forwards only what it stores.
-pub fn list_remote_stations(services: &Services, backbone: &Backbone) -> Vec<NodeId> {
-    let is_near = |station: &NodeId| {
-        services.links.iter().filter(|link| !backbone.is_slow(link.peer())).any(|link| {
-            let is_forwarding = !link.scheduler().is_peer_full() && !link.scheduler().has_recent_resend();
-            link.peer() == *station || (is_forwarding && link.peer_state().neighbors.contains(station))
-        })
-    };
-    let stations = services.context.fleet().iter_role(Role::Station);
-    stations.filter(|station| *station != services.context.id() && !is_near(station)).collect()
-}
-
-/// A station whose planned terrestrial links are silent is probably down, unless a satellite or robot has brought its health.
-pub fn is_presumed_alive(services: &Services, station: NodeId) -> bool {
+/// Returns `false` for a *silent* station: one whose planned link to a connected station is closed, and whose health has not
+/// arrived by another route since.
+pub fn is_presumed_alive(services: &Services, topology: &Topology, station: NodeId) -> bool {
     let context = &services.context;
+    if topology.is_connected(station) {
+        return true;
+    }
     let health = services.records.get_singleton(RecordKind::HEALTH, station);
-    let sender_role = health
-        .filter(|health| context.is_within_cycles(health.received_at, LIVENESS_CYCLES))
-        .and_then(|health| health.sender_role);
+    let health = health.filter(|health| context.is_within_cycles(health.received_at, LIVENESS_CYCLES));
+    let sender_role = health.and_then(|health| health.sender_role);
     let has_planned_link = iter_coming_contacts(context, station, Role::Station, 0)
-        .any(|contact| contact.get_peer(station) == context.id());
-    services.links.get(station).is_some()
-        || matches!(sender_role, Some(Role::Satellite | Role::Robot))
-        || (!has_planned_link
-            && (context.is_within_cycles(context.started_at, LIVENESS_CYCLES) || sender_role == Some(Role::Station)))
+        .map(|contact| contact.get_peer(station))
+        .any(|peer| peer == context.id() || topology.is_connected(peer));
+    match sender_role {
+        Some(Role::Satellite | Role::Robot) => true,
+        Some(Role::Station) => !has_planned_link,
+        None => !has_planned_link && context.is_within_cycles(context.started_at, LIVENESS_CYCLES),
+    }
 }
 
-pub fn has_live_remote_station(services: &Services, backbone: &Backbone) -> bool {
-    list_remote_stations(services, backbone).into_iter().any(|station| is_presumed_alive(services, station))
+pub fn has_live_remote_station(services: &Services, topology: &Topology) -> bool {
+    let remote_stations = topology.list_remote_stations(&services.context);
+    remote_stations.into_iter().any(|station| is_presumed_alive(services, topology, station))
 }
 
 /// Returns an upper bound of what the links of `station` can bring it before its receipts are overdue here, or 0 unless it
 /// is remote and presumed alive.
-pub fn compute_relay_window_bytes(services: &Services, backbone: &Backbone, station: NodeId) -> u64 {
-    if !is_presumed_alive(services, station) || !list_remote_stations(services, backbone).contains(&station) {
+pub fn compute_relay_window_bytes(services: &Services, topology: &Topology, station: NodeId) -> u64 {
+    let context = &services.context;
+    if !topology.list_remote_stations(context).contains(&station) || !is_presumed_alive(services, topology, station) {
         return 0;
     }
-    let context = &services.context;
     let round_trip_ms = LIVENESS_CYCLES * context.cycle_ms();
     let sum_bytes_from = |start_at: Timestamp| {
         let end_at = start_at + round_trip_ms;

@@ -11,8 +11,9 @@ use cairn_model::transfer::{Deadline, Priority, TransferClass};
 use prost::Message as _;
 use smallvec::SmallVec;
 
-use super::backbone::{Backbone, LinkLoad};
+use super::backbone::LinkLoad;
 use super::loader::Loader;
+use super::topology::Topology;
 use crate::context::Context;
 use crate::forwarding::list_partials;
 use crate::gossip::{list_versions, send_announcement};
@@ -142,13 +143,14 @@ pub fn promote_waiting(context: &Context, link: &mut Link) {
     });
 }
 
-pub fn list_link_loads(links: &LinkTable, loader: &Loader, now: Timestamp) -> Vec<LinkLoad> {
+pub fn list_link_loads(links: &LinkTable, loader: &Loader, topology: &Topology, now: Timestamp) -> Vec<LinkLoad> {
     let to_load = |link: &Link| LinkLoad {
         peer: link.peer(),
         rate: link.budget().get_backlog_rate(),
         waiting_bytes: link.queue().get_waiting_bytes(),
         archive_bytes: link.queue().get_waiting_class_bytes(TransferClass::Archive),
         backlog_ms: link.scheduler().compute_backlog_ms(now),
+        source_count: topology.count_sources(link.peer()),
         has_unloaded: loader.has_unloaded(link.peer()),
     };
     links.iter().filter(|link| link.is_backbone()).map(to_load).collect()
@@ -175,23 +177,6 @@ pub fn divide_air_time(services: &mut Services) {
                 actions.push(action);
                 link.send_urgent(Message::AirTime(1.0 - share as f32));
             }
-        }
-    }
-}
-
-/// Tells each linked station of the others. It leaves out slow links and those whose reads fail, and marks lagging ones, so that the neighbours
-/// forward to their peers too.
-pub fn broadcast_neighbors(context: &Context, backbone: &Backbone, links: &mut LinkTable) {
-    let peers = links.iter_peers(Role::Station).filter(|peer| backbone.is_forwarding(*peer));
-    let neighbors = Neighbors {
-        stations: peers.map(|peer| peer.0.into()).collect(),
-        lagging: backbone.iter_lagging().map(|peer| peer.0.into()).collect(),
-    };
-    for link in links.iter_mut() {
-        if link.is_backbone() {
-            link.send_urgent(Message::Neighbors(neighbors.clone()));
-        } else {
-            link.invalidate_plan(context.now);
         }
     }
 }

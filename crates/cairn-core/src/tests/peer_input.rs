@@ -8,7 +8,9 @@ use cairn_model::alias::{AliasSet, EncodedAliasSet, SEQUENCE_LIMIT, StreamId};
 use cairn_model::claim::{DiskHistory, Incarnations, Receipt};
 use cairn_model::fleet::{Fleet, Member, NodeId, Role};
 use cairn_model::item::CHUNK_BYTES;
-use cairn_model::message::{GrantedRange, Hello, Inventory, Message, Neighbors, OfferStatus, RelayNeed, Reply};
+use cairn_model::message::{
+    GrantedRange, Hello, Inventory, Message, Neighbors, OfferStatus, RelayNeed, Reply, StationRoute,
+};
 use cairn_model::plan::{Contact, ContactPlan};
 use cairn_model::record::{Record, RecordKind};
 use cairn_model::record_body::{
@@ -228,7 +230,11 @@ fn list_sample_messages(aliases: &EncodedAliasSet) -> Vec<Message> {
         Message::Unstored(aliases()),
         Message::Stored(aliases()),
         Message::RelayNeed(RelayNeed { requested: aliases(), replicated: aliases(), ..RelayNeed::default() }),
-        Message::Neighbors(Neighbors { stations: vec![2, 3], lagging: vec![3] }),
+        Message::Neighbors(Neighbors {
+            stations: vec![2, 3],
+            lagging: vec![3],
+            routes: vec![StationRoute { station: 4, hop_count: 2, supply_hop_count: 2 }],
+        }),
         Message::AirTime(0.5),
         Message::OpeningDemand(demand.clone()),
         Message::NeighborDemand(demand),

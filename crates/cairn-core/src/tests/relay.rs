@@ -1,5 +1,6 @@
 //! Loading satellites that connect stations.
 
+mod ground;
 mod robots;
 
 use std::sync::Arc;

@@ -25,6 +25,7 @@ use crate::robot_relay::collect_targets;
 use crate::services::Services;
 use crate::station::backlog::ReplicationBacklog;
 use crate::station::reachability::is_presumed_alive;
+use crate::station::topology::Topology;
 use crate::timer::Timer;
 
 /// A backlog that would fill more passes like the present one is an overload, and is sampled in place of ranked.
@@ -45,6 +46,8 @@ const WITHDRAWAL_PERIOD_MS: i64 = 10_000;
 pub struct RelayLoad {
     pub required: AliasSet,
     pub spare: AliasSet,
+    /// The class of the ranges of partial payloads, if they go too.
+    pub partial_class: Option<TransferClass>,
 }
 
 /// Returns the members of `held` that some of `receipts` lacks.
@@ -254,15 +257,16 @@ impl Relay {
         self.links.get(&peer)?.compute_priority(context, item, peer)
     }
 
-    /// Selects what the satellite `peer` brings to the remote `stations` sooner than the booked carriers, and drops the
+    /// Selects what the satellite `peer` brings to the remote stations sooner than the booked carriers, and drops the
     /// link's unoffered transfers that no longer agree with that.
     pub fn plan_link(
         &mut self,
         services: &mut Services,
         groups: &ReplicationBacklog,
         peer: NodeId,
-        stations: &[NodeId],
+        topology: &Topology,
     ) -> RelayLoad {
+        let stations = topology.list_remote_stations(&services.context);
         let mut state = self.links.remove(&peer).unwrap_or_default();
         let held = services.inventory.held();
         let collect_receipts = |station: &NodeId| {
@@ -273,10 +277,12 @@ impl Relay {
             }
             (*station, stored)
         };
-        let (running, silent): (BTreeMap<_, _>, BTreeMap<_, _>) =
-            stations.iter().map(collect_receipts).partition(|(station, _)| is_presumed_alive(services, *station));
+        let (running, silent): (BTreeMap<_, _>, BTreeMap<_, _>) = stations
+            .iter()
+            .map(collect_receipts)
+            .partition(|(station, _)| is_presumed_alive(services, topology, *station));
         let missing = filter_missing(held, running.values());
-        let missing_at_silent = filter_missing(held, silent.values());
+        let mut missing_at_silent = filter_missing(held, silent.values());
         let mut unreplicated = missing_at_silent.clone();
         unreplicated.insert_all(&missing);
         state.has_slow_link = running.keys().any(|station| services.links.get(*station).is_some());
@@ -318,6 +324,15 @@ impl Relay {
         }
         let link = &mut services.links[peer];
         let required = state.restart_loading();
+        // A silent station may only have lost its links. A small backlog is cheap to keep near it until it is heard.
+        let has_silent_target = !silent.is_empty() && missing_at_silent.len() <= MAX_SPARE_COUNT;
+        if !has_silent_target {
+            missing_at_silent = AliasSet::new();
+        }
+        let partial_class = state
+            .is_relaying
+            .then_some(TransferClass::Replication)
+            .or(has_silent_target.then_some(TransferClass::Spare));
         let unsent = missing_at_silent.difference(link.holdings()).difference(&required);
         let spare = groups.select_for_relay(state.window, &unsent, MAX_SPARE_COUNT);
         link.scheduler_mut().rerank(services.context.now, |transfer| match transfer.priority.class {
@@ -326,7 +341,7 @@ impl Relay {
             _ => Some(transfer.priority),
         });
         self.links.insert(peer, state);
-        RelayLoad { required, spare }
+        RelayLoad { required, spare, partial_class }
     }
 
     /// Returns the booking of what the satellite of `link` has brought and taken, so that other passes take other items.

@@ -10,9 +10,9 @@ use crate::durability::archive::Archive;
 use crate::forwarding::MAX_SPARE_COUNT;
 use crate::relay_order::get_epoch_ms;
 use crate::services::Services;
-use crate::station::backbone::Backbone;
 use crate::station::backlog::ReplicationBacklog;
-use crate::station::reachability::{is_presumed_alive, list_remote_stations};
+use crate::station::reachability::is_presumed_alive;
+use crate::station::topology::Topology;
 use crate::timer::{Timer, has_elapsed};
 
 /// After a start, terrestrial links open within this time.
@@ -44,11 +44,14 @@ fn add_lag(request: &mut RelayRequest, services: &Services, backlog: &Replicatio
     }
 }
 
-/// Returns whether this station has lost data, and lacks something that another has receipted.
-fn lacks_lost_payloads(Services { context, ledger, inventory, .. }: &Services) -> bool {
+/// Returns whether this station has lost data, and lacks something that only remote stations have receipted.
+fn lacks_lost_payloads(Services { context, ledger, inventory, .. }: &Services, topology: &Topology) -> bool {
+    let remote_stations = topology.list_remote_stations(context);
+    let collect_nearby =
+        || ledger.collect_receipted(|author| author != context.id() && !remote_stations.contains(&author));
     let history = ledger.get_incarnations(context.id()).and_then(|record| record.history.as_ref());
     history.is_some_and(|history| history.is_recovering || !history.lost.streams.is_empty())
-        && !ledger.collect_receipted(|_| true).difference(inventory.held()).is_empty()
+        && !ledger.collect_receipted(|_| true).difference(inventory.held()).difference(&collect_nearby()).is_empty()
 }
 
 impl RelayRequester {
@@ -56,7 +59,7 @@ impl RelayRequester {
     pub fn poll_request(
         &mut self,
         services: &Services,
-        backbone: &Backbone,
+        topology: &Topology,
         backlog: &ReplicationBacklog,
         archive: &Archive,
         has_excess_backlog: bool,
@@ -68,11 +71,11 @@ impl RelayRequester {
         {
             return None;
         }
-        let stations = self.list_targets(services, backbone);
+        let stations = self.list_targets(services, topology);
         let mut request = RelayRequest::default();
         for &station in &stations {
             request.stations.push(station.0.into());
-            if is_presumed_alive(services, station) {
+            if is_presumed_alive(services, topology, station) {
                 request.running_stations.push(station.0.into());
                 request.has_excess_backlog = has_excess_backlog;
                 add_lag(&mut request, services, backlog, station);
@@ -83,7 +86,7 @@ impl RelayRequester {
             let awaited = archive.list_awaited_stations(&services.create_archive_view(), is_linked);
             request.needs_receipts = awaited.iter().any(|station| stations.contains(station));
         }
-        if self.remote_since.is_some() && lacks_lost_payloads(services) {
+        if self.remote_since.is_some() && lacks_lost_payloads(services, topology) {
             // The stations that have signed for them may be gone, and then nobody else asks the robots for their copies.
             request.stations.push(context.id().0.into());
         }
@@ -98,9 +101,9 @@ impl RelayRequester {
 
     /// Returns the remote stations that are probably running. While the backlog is small it adds the others, so that
     /// copies are near them when they return.
-    fn list_targets(&mut self, services: &Services, backbone: &Backbone) -> Vec<NodeId> {
+    fn list_targets(&mut self, services: &Services, topology: &Topology) -> Vec<NodeId> {
         let context = &services.context;
-        let mut stations = list_remote_stations(services, backbone);
+        let mut stations = topology.list_remote_stations(context);
         if stations.is_empty() {
             self.remote_since = None;
             self.has_large_backlog = false;
@@ -109,7 +112,7 @@ impl RelayRequester {
         self.has_large_backlog = services.ledger.filter_unreplicated(services.inventory.held()).len() > MAX_SPARE_COUNT;
         let remote_since = *self.remote_since.get_or_insert(context.now);
         if self.has_large_backlog || !has_elapsed(context.now, remote_since, context.cycle_ms() / SILENCE_DIVISOR) {
-            stations.retain(|station| is_presumed_alive(services, *station));
+            stations.retain(|station| is_presumed_alive(services, topology, *station));
         }
         stations
     }

@@ -129,3 +129,51 @@ fn robot_with_a_small_backlog_relays_no_copy_ahead_of_a_much_older_one() {
     let mut robot = create_requested_robot(&[0, 2, 4, 7]);
     assert_eq!(drain_offers(&mut robot, SATELLITE), [3, 2, 1, 0]);
 }
+
+#[test]
+fn relays_precede_prefetch_only_up_to_what_the_robot_can_pass_on() {
+    for (max_relay_bytes, expected) in [(Some(0), 0), (Some(3 * u64::from(SIZE_BYTES)), 3), (None, 10)] {
+        let mut satellite = Harness::new(SATELLITE);
+        satellite.config.storage_bytes = 1 << 30;
+        satellite.restart_node();
+        (0..10).for_each(|sequence| satellite.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(STATION)));
+        satellite.open_link(SECOND_ROBOT);
+        request_relays(&mut satellite, SECOND_ROBOT);
+        let need = RelayNeed { precedes_prefetch: true, max_relay_bytes, ..RelayNeed::default() };
+        satellite.pass_message(SECOND_ROBOT, Message::RelayNeed(need));
+        satellite.pass_message(SECOND_ROBOT, Message::Relaying(AliasSet::new().to_encoded()));
+        satellite.advance_clock(6000);
+        assert_eq!(drain_offers(&mut satellite, SECOND_ROBOT).len(), 10);
+        let urgent = satellite.iter_offer_entries().filter(|entry| entry.get_class() == TransferClass::Replication);
+        assert_eq!(urgent.count(), expected, "{max_relay_bytes:?}");
+    }
+}
+
+#[test]
+fn robot_states_the_volume_of_its_planned_uplinks_less_its_captures() {
+    let [idle_bytes, loaded_bytes] = [0, 2].map(|capture_count| {
+        let mut robot = Harness::new(ROBOT);
+        let pass = Contact {
+            start_at: START + CYCLE_MS,
+            end_at: START + CYCLE_MS + 100_000,
+            node_a: ROBOT,
+            node_b: SATELLITE,
+            rate_ab_bps: 80_000,
+            rate_ba_bps: 8_000_000,
+            is_half_duplex: false,
+            delay_ms: 8.0,
+            loss: 0.0,
+        };
+        robot.config.plan = Arc::new(ContactPlan::new(vec![pass]));
+        robot.restart_node();
+        (0..capture_count).for_each(|sequence| robot.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, None));
+        robot.open_link(SATELLITE);
+        robot.pass_message(SATELLITE, Message::RelayNeed(RelayNeed::default()));
+        robot.advance_clock(1000);
+        let get_limit = |sent: &Message| if let Message::RelayNeed(need) = sent { need.max_relay_bytes } else { None };
+        robot.sent.iter().find_map(get_limit).unwrap()
+    });
+    assert!((900_000..1_000_000).contains(&idle_bytes), "{idle_bytes}");
+    // The two captures stand for those of the next period, and are also this link's backlog.
+    assert!((2..=4).contains(&((idle_bytes - loaded_bytes) / u64::from(SIZE_BYTES))), "{loaded_bytes}");
+}
