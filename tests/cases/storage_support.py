@@ -1,6 +1,7 @@
 """Helpers for the storage cases."""
 
 import ctypes
+import glob
 import traceback
 
 from archive_support import *

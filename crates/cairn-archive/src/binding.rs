@@ -8,6 +8,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use cairn_store::ArchiveBinding;
+use cairn_store::page_cache::sync_or_drop_pages;
 
 const BINDING_FILE: &str = "archive.json";
 
@@ -25,7 +26,7 @@ pub fn write_binding(directories: &[PathBuf], binding: &ArchiveBinding) {
     let bytes = serde_json::to_vec(binding).expect("a binding is valid JSON");
     for directory in directories.iter().filter(|directory| read_file(directory).as_ref() != Some(binding)) {
         let file = File::create(directory.join(BINDING_FILE));
-        if let Err(error) = file.and_then(|mut file| file.write_all(&bytes).and_then(|()| file.sync_all())) {
+        if let Err(error) = file.and_then(|mut file| file.write_all(&bytes).and_then(|()| sync_or_drop_pages(&file))) {
             tracing::debug!(%error, ?directory, "cannot write {BINDING_FILE}");
         }
     }

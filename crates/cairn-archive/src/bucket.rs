@@ -11,15 +11,18 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use cairn_store::page_cache::{drop_cached_pages, read_from_disk};
 use futures_util::stream::{self, BoxStream};
-use futures_util::{StreamExt, TryStreamExt};
+use futures_util::{FutureExt, StreamExt, TryStreamExt};
+use object_store::list::PaginatedListStore;
 use object_store::path::Path;
 use object_store::{Error, GetOptions, GetResultPayload, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
 
-use crate::directory::{FileListing, get_descriptor_path, open_directory};
+use crate::directory::{FileListing, get_descriptor_path, hash_durable_file, open_directory};
 use crate::location::Location;
+use crate::paged_listing::{Page, visit_pages};
 
 /// A request may take this long, plus the time of its bytes at [`MIN_BYTES_PER_S`].
 const BASE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -30,8 +33,6 @@ const MAX_SLOWDOWN: u64 = 16;
 /// A range of a file is read in parts of this size, each with its own timeout.
 const FILE_PART_BYTES: u64 = 256 << 10;
 const WORKER_THREAD_COUNT: usize = 4;
-/// Listing pages have 1,000 objects.
-const LISTING_BATCH_COUNT: usize = 1000;
 
 /// The texts contain no credentials.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -98,6 +99,8 @@ type Result<T> = std::result::Result<T, BucketError>;
 pub struct Bucket {
     location: Location,
     objects: Arc<dyn ObjectStore>,
+    /// Set unless `directory` is.
+    pages: Option<Arc<dyn PaginatedListStore>>,
     /// Set if `objects` are the files below it.
     directory: Option<PathBuf>,
     /// Set if `directory` is the path of this descriptor.
@@ -140,8 +143,8 @@ fn adjust_slowdown(slowdown: u64, size_bytes: u64, duration: Duration, has_succe
 impl Bucket {
     /// Makes no request.
     pub fn open(location: Location) -> anyhow::Result<Self> {
-        let objects = location.build_object_store()?;
-        let mut bucket = Self::with_object_store(location, objects)?;
+        let (objects, pages) = location.build_object_store()?;
+        let mut bucket = Self::new(location, objects, pages)?;
         if let Location::Directory(path) = &bucket.location {
             bucket.directory = Some(path.clone());
         }
@@ -149,7 +152,18 @@ impl Bucket {
     }
 
     /// `location` only names `objects`.
-    pub fn with_object_store(location: Location, objects: Arc<dyn ObjectStore>) -> anyhow::Result<Self> {
+    pub fn with_object_store(
+        location: Location,
+        objects: Arc<impl ObjectStore + PaginatedListStore>,
+    ) -> anyhow::Result<Self> {
+        Self::new(location, objects.clone(), Some(objects))
+    }
+
+    fn new(
+        location: Location,
+        objects: Arc<dyn ObjectStore>,
+        pages: Option<Arc<dyn PaginatedListStore>>,
+    ) -> anyhow::Result<Self> {
         let mut builder = Builder::new_multi_thread();
         let runtime = builder.worker_threads(WORKER_THREAD_COUNT).thread_name("cairn-bucket").enable_all().build()?;
         let requests = Requests {
@@ -158,7 +172,7 @@ impl Bucket {
             lacks_hard_links: false.into(),
             slowdown: 1.into(),
         };
-        Ok(Self { location, objects, directory: None, descriptor: None, requests: Arc::new(requests) })
+        Ok(Self { location, objects, pages, directory: None, descriptor: None, requests: Arc::new(requests) })
     }
 
     /// Returns a bucket whose requests go to the directory that is at the location now, whatever is mounted or unmounted
@@ -168,7 +182,7 @@ impl Bucket {
         let descriptor = self.run_blocking(move || open_directory(&path))?;
         let path = get_descriptor_path(&descriptor);
         let objects = Location::Directory(path.clone()).build_object_store();
-        let objects = objects.map_err(|error| BucketError::Failed(error.to_string()))?;
+        let (objects, _) = objects.map_err(|error| BucketError::Failed(error.to_string()))?;
         Ok(Self { objects, directory: Some(path), descriptor: Some(Arc::new(descriptor)), ..self.clone() })
     }
 
@@ -294,21 +308,34 @@ impl Bucket {
         Ok(bytes.into())
     }
 
-    pub fn read_object(&self, name: &str) -> Result<Bytes> {
-        let response = self.run_request(0, self.objects.get(&name.into()))?;
-        self.run_transfer(response.meta.size, response.bytes())
+    /// Makes the next [`Self::read_range`] of a directory's object reach the disk.
+    pub(crate) fn drop_cached_object(&self, name: &str) {
+        if let Some(path) = self.directory.as_ref().map(|root| root.join(name)) {
+            let _ = self.run_blocking(move || File::open(path).map(|file| drop_cached_pages(&file)));
+        }
     }
 
-    /// Reads the object without keeping it in memory.
-    pub fn hash_object(&self, name: &str) -> Result<blake3::Hash> {
+    /// In a directory, it reads the disk, and not the page cache.
+    pub fn read_object(&self, name: &str) -> Result<Bytes> {
         let response = self.run_request(0, self.objects.get(&name.into()))?;
-        let mut hasher = blake3::Hasher::new();
         let size_bytes = response.meta.size;
         if let GetResultPayload::File(file, _) = response.payload {
-            // The stream of a local file has parts of only 8 KiB.
-            let hash_file = move || hasher.update_reader(file).map(|hasher| hasher.finalize());
+            let read_file = move || read_from_disk(&file, 0..size_bytes);
+            return self.run_transfer(size_bytes, run_on_thread(read_file, name.into()));
+        }
+        self.run_transfer(size_bytes, response.bytes())
+    }
+
+    /// Returns the hash of the durable object, without keeping that in memory.
+    pub fn hash_object(&self, name: &str) -> Result<blake3::Hash> {
+        let response = self.run_request(0, self.objects.get(&name.into()))?;
+        let size_bytes = response.meta.size;
+        if let GetResultPayload::File(file, path) = response.payload {
+            let depth = name.split('/').count();
+            let hash_file = move || hash_durable_file(&file, path.ancestors().skip(1).take(depth));
             return self.run_transfer(size_bytes, run_on_thread(hash_file, name.into()));
         }
+        let mut hasher = blake3::Hasher::new();
         let hash_part = |part: Bytes| {
             hasher.update(&part);
             std::future::ready(Ok(()))
@@ -319,24 +346,21 @@ impl Bucket {
 
     /// Passes the objects below the directory `prefix` to `visit`, in any order, until it returns false.
     pub fn visit_objects(&self, prefix: &str, mut visit: impl FnMut(ObjectMeta) -> bool) -> Result<()> {
-        if let Some(root) = &self.directory {
-            let mut listing = FileListing::new(root.clone(), prefix);
-            loop {
-                let batch;
-                (batch, listing) = self.run_blocking(move || Ok((listing.read_batch(), listing)))?;
-                if batch.is_empty() {
-                    return listing.into_error().map_or(Ok(()), |error| Err(BucketError::Incomplete(error)));
-                }
-                if !batch.into_iter().all(&mut visit) {
-                    return Ok(());
-                }
-            }
+        if let Some(pages) = &self.pages {
+            let fetch_page = |key_prefix: Option<&str>, options| {
+                self.run_request(0, pages.list_paginated(key_prefix, options).map(Page::from_response))
+            };
+            return visit_pages(prefix, fetch_page, visit);
         }
-        let _context = self.get_runtime().enter();
-        let mut listing = self.objects.list(Some(&prefix.into())).fuse();
+        let root = self.directory.clone().expect("only a directory has no pages");
+        let mut listing = FileListing::new(root, prefix);
         loop {
-            let batch: Vec<_> = self.run_request(0, listing.by_ref().take(LISTING_BATCH_COUNT).try_collect())?;
-            if batch.is_empty() || !batch.into_iter().all(&mut visit) {
+            let batch;
+            (batch, listing) = self.run_blocking(move || Ok((listing.read_batch(), listing)))?;
+            if batch.is_empty() {
+                return listing.into_error().map_or(Ok(()), |error| Err(BucketError::Incomplete(error)));
+            }
+            if !batch.into_iter().all(&mut visit) {
                 return Ok(());
             }
         }

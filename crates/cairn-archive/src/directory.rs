@@ -1,16 +1,18 @@
 //! System calls on an archive that is a directory. Each may block, so only [`crate::bucket::Bucket`] runs them.
 
-use std::fs::{self, DirEntry, ReadDir};
+use std::fs::{self, DirEntry, File, ReadDir};
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use cairn_store::page_cache::read_from_disk;
 use object_store::ObjectMeta;
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
 
 /// The files of one batch share a timeout, and each may cost a round trip to a file server.
 const BATCH_FILE_COUNT: usize = 100;
+const HASHED_PART_BYTES: u64 = 4 << 20;
 
 pub fn open_directory(path: &Path) -> io::Result<OwnedFd> {
     Ok(rustix::fs::open(path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?)
@@ -19,6 +21,21 @@ pub fn open_directory(path: &Path) -> io::Result<OwnedFd> {
 /// Returns a path that leads to the open directory, also beneath a later mount.
 pub fn get_descriptor_path(descriptor: &OwnedFd) -> PathBuf {
     format!("/proc/self/fd/{}", descriptor.as_raw_fd()).into()
+}
+
+/// Syncs `file` and the `directories` that lead to it, and hashes what the disk then holds. A killed upload or an
+/// operator's copy may have left its name or its bytes unsynced.
+pub fn hash_durable_file<'a>(file: &File, directories: impl Iterator<Item = &'a Path>) -> io::Result<blake3::Hash> {
+    // A read-only file system has nothing to sync, and a directory that may not be listed cannot be opened.
+    let ignored_kinds = [ErrorKind::ReadOnlyFilesystem, ErrorKind::InvalidInput, ErrorKind::PermissionDenied];
+    let mut errors =
+        directories.map(|path| File::open(path)?.sync_all()).chain([file.sync_all()]).filter_map(Result::err);
+    errors.find(|error| !ignored_kinds.contains(&error.kind())).map_or(Ok(()), Err)?;
+    let (mut hasher, size_bytes) = (blake3::Hasher::new(), file.metadata()?.len());
+    for offset in (0..size_bytes).step_by(HASHED_PART_BYTES as usize) {
+        hasher.update(&read_from_disk(file, offset..size_bytes.min(offset + HASHED_PART_BYTES))?);
+    }
+    Ok(hasher.finalize())
 }
 
 /// Returns whether `directory` is on the mount of one of `paths`. False on Linux before 5.8, which does not tell.

@@ -19,6 +19,7 @@ mod loss_declaration;
 mod manifests;
 mod objects;
 mod pack_index;
+mod paged_listing;
 mod reader;
 mod scrub;
 mod tiering;

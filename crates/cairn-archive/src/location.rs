@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use object_store::aws::{AmazonS3Builder, Checksum};
+use object_store::list::PaginatedListStore;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig};
@@ -19,6 +20,8 @@ const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// The callers repeat whole steps, so retries here only need to hide a short failure.
 const RETRY_COUNT: usize = 3;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+
+type Backend = (Arc<dyn ObjectStore>, Option<Arc<dyn PaginatedListStore>>);
 
 /// It has no `Debug`, so that it cannot reach a log.
 #[derive(Clone)]
@@ -116,12 +119,12 @@ impl Location {
         Ok(Self::S3 { bucket: bucket.into(), endpoint, region, credentials: read_credentials()? })
     }
 
-    /// Makes no request.
-    pub fn build_object_store(&self) -> Result<Arc<dyn ObjectStore>> {
+    /// Makes no request. Also returns the listing of a bucket; a directory has its own.
+    pub(crate) fn build_object_store(&self) -> Result<Backend> {
         match self {
             Self::Directory(path) => {
                 let prefix = object_store::path::Path::from_absolute_path(path)?;
-                Ok(Arc::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix)))
+                Ok((Arc::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix)), None))
             }
             Self::S3 { bucket, endpoint, region, credentials } => {
                 #[allow(deprecated, reason = "the project uses ring, which lacks post-quantum key exchange")]
@@ -152,7 +155,8 @@ impl Location {
                 if let Some(token) = &credentials.session_token {
                     builder = builder.with_token(token);
                 }
-                Ok(Arc::new(builder.build()?))
+                let bucket = Arc::new(builder.build()?);
+                Ok((bucket.clone(), Some(bucket)))
             }
         }
     }

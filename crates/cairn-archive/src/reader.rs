@@ -165,4 +165,8 @@ impl PackReader for BucketReader {
         }
         result
     }
+
+    fn drop_cached_bytes(&self, pack: &StoredPack) {
+        self.bucket.drop_cached_object(&format_pack_name(&pack.hash));
+    }
 }

@@ -61,7 +61,7 @@ pub(crate) fn build_stored_event(stored: StoredPayload, sender: Option<NodeId>) 
 
 /// Returns whether a refused put would fit without the puts in progress.
 fn is_blocked_by_uploads(result: &Result<Admission, NodeError>) -> bool {
-    matches!(result, Err(NodeError::Refused(RequestError::StorageFull { size_bytes, custody_bytes, capacity_bytes, incomplete_bytes }))
+    matches!(result, Err(NodeError::Refused(RequestError::StorageFull { size_bytes, custody_bytes, capacity_bytes, incomplete_bytes, .. }))
         if *incomplete_bytes > 0 && custody_bytes + get_allocated_bytes(*size_bytes) <= *capacity_bytes)
 }
 
@@ -165,6 +165,6 @@ impl NodeHandle {
             return Ok(None);
         };
         let id = envelope.id();
-        self.run_on_store(move |store| matches!(store.open_verified_payload(id), Ok(Some(_))).then_some(id)).await
+        self.run_on_store(move |store| matches!(store.has_intact_copy(id), Ok(true)).then_some(id)).await
     }
 }

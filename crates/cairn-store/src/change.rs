@@ -218,7 +218,7 @@ impl Group<'_, '_> {
         if !must_retain
             && !row.is_packed()
             && (is_sole_copy || was_in_custody && quarantine.has_room(range.addresses.end - range.addresses.start))
-            && let Err(error) = quarantine.copy_range(&records.segments, &range)
+            && let Err(error) = quarantine.copy_range(&records.reader, &range)
         {
             tracing::warn!(%error, alias = %location.alias, "cannot copy a record to the quarantine");
             must_retain = can_retain && is_sole_copy;

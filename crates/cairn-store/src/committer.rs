@@ -87,6 +87,7 @@ impl Committer {
             .for_each(|(callback, result)| callback(result));
         if let Err(error) = self.index.limit_log() {
             tracing::warn!(%error, "cannot checkpoint the index");
+            self.volume.report_index_damage(&error);
         }
         // The next commit clears the tombstones, which would make recovery free a record that the operator has restored.
         if has_removal && self.pending_removals.is_empty() {

@@ -103,7 +103,7 @@ pub enum Notice {
     ReadabilityChanged(Unreadable),
     /// Whether the object store may have packs whose payloads the state machine has not heard of.
     UnindexedPacksChanged { has_unindexed_packs: bool },
-    /// Every write fails from now on. The driver restarts the node, and opening the store rebuilds the index.
+    /// Every write fails from now on. The driver restarts the node, and opening the store recovers or rebuilds the index.
     IndexDamaged,
 }
 

@@ -6,6 +6,7 @@ use std::io;
 use std::path::Path;
 
 use crate::error::ignore_not_found;
+use crate::page_cache::{drop_cached_pages, sync_or_drop_pages};
 use crate::segments::SEGMENT_DIRECTORY;
 
 /// Each sync can flush the device's cache, so a directory with more files takes one sync of its whole file system.
@@ -14,7 +15,8 @@ const MAX_SYNCED_FILE_COUNT: usize = 64;
 const BUNDLE_EXTENSIONS: [&str; 4] = ["toml", "key", "crt", "records"];
 
 /// Syncs the files in `bundle_directory` and `data_directory`, and the segments. It enters no other subdirectory, because
-/// an archive that hangs may be mounted there. A failure is only logged, as a bundle may be read-only.
+/// an archive that hangs may be mounted there. A failure is only logged, as a bundle may be read-only; the node then
+/// reads what the disk holds.
 ///
 /// Call it before opening the store: closing a file of the index would release SQLite's locks.
 pub fn sync_copied_files(bundle_directory: &Path, data_directory: &Path) {
@@ -39,9 +41,10 @@ fn sync_directory_files(directory: &Path) -> io::Result<()> {
     }
     let directory_file = File::open(directory)?;
     if paths.len() > MAX_SYNCED_FILE_COUNT {
-        return Ok(rustix::fs::syncfs(directory_file)?);
+        let drop_all_pages = || paths.iter().flat_map(File::open).for_each(|file| drop_cached_pages(&file));
+        return Ok(rustix::fs::syncfs(directory_file).inspect_err(|_| drop_all_pages())?);
     }
-    let results = Vec::from_iter(paths.iter().map(|path| File::open(path)?.sync_all()));
+    let results = Vec::from_iter(paths.iter().map(|path| sync_or_drop_pages(&File::open(path)?)));
     directory_file.sync_all()?;
     results.into_iter().collect()
 }

@@ -13,6 +13,7 @@ use crate::binding::Binding;
 use crate::config::{DurableStep, FaultInjector, StoreConfig};
 use crate::error::{Result, StoreError, ignore_not_found};
 use crate::identity::{DirectoryLock, Identity};
+use crate::index::file::reload_log;
 use crate::quarantine::Quarantine;
 use crate::record::find_nonce;
 use crate::segments::{SEGMENT_DIRECTORY, Segments};
@@ -141,6 +142,7 @@ impl Directory {
         let path = config.directory.clone();
         let profile = config.get_profile();
         let lock = DirectoryLock::acquire(&path)?;
+        reload_log(&path);
         let stored_identity = match Identity::read(&path) {
             Err(StoreError::IdentityDamaged { .. }) if may_replace_identity => None,
             result => Some(result.and_then(|identity| check_owner(config, &identity).map(|()| identity))?),

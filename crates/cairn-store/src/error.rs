@@ -9,6 +9,7 @@ use cairn_model::observation::{FieldError, ObservationId};
 use rusqlite::{ErrorCode, ffi};
 use rustix::io::Errno;
 
+use crate::index::unsynced_writes::LOST_WRITE_CODE;
 use crate::index::vfs::MEDIA_ERROR_CODE;
 
 pub(crate) type Result<T, E = StoreError> = std::result::Result<T, E>;
@@ -50,6 +51,10 @@ pub enum StoreError {
     IndexDamaged(String),
     #[error("the disk cannot read the index: {0}")]
     IndexUnreadable(String),
+    #[error(
+        "a sync of the index has failed, and its writes cannot be repeated; a restart recovers what the disk holds"
+    )]
+    IndexWriteLost,
     #[error("the archive's object store is unavailable: {0}")]
     ArchiveUnavailable(String),
     #[error("disk operation failed: {0}")]
@@ -150,6 +155,7 @@ impl From<rusqlite::Error> for StoreError {
             _ if matches!(extended_code, Some(ffi::SQLITE_IOERR_CORRUPTFS | MEDIA_ERROR_CODE)) => {
                 Self::IndexUnreadable(error.to_string())
             }
+            _ if extended_code == Some(LOST_WRITE_CODE) => Self::IndexWriteLost,
             _ if extended_code == Some(ffi::SQLITE_IOERR_SHMSIZE) => {
                 io::Error::new(io::ErrorKind::StorageFull, error).into()
             }

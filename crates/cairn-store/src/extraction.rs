@@ -147,7 +147,7 @@ impl Extraction {
     fn find_nonzero_block(&self, mut addresses: Range<u64>) -> Result<Option<u64>> {
         while let Some(start) = self.records.segments.find_data(addresses.clone())? {
             let mut block = vec![0; READ_BLOCK_BYTES.min(addresses.end - start) as usize];
-            self.records.segments.read_readable_sectors(start, &mut block)?;
+            self.records.reader.read_readable_sectors(start, &mut block)?;
             if !is_zero(&block) {
                 return Ok(Some(start));
             }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::binding::BINDING_FILE;
 use crate::directory::{GENERATION_FILE, open_or_create, remove_if_present, sync_directory, write_file_atomically};
 use crate::error::{Result, StoreError, ignore_not_found, is_media_error};
+use crate::page_cache::sync_or_drop_pages;
 use crate::segments::{SEGMENT_DIRECTORY, punch_file};
 
 /// Format 1 has no checksum or copy of this file, and no checksums in its index.
@@ -203,7 +204,7 @@ impl Identity {
                 let LockedFile(file) = &lock.identity_file;
                 file.set_len(0)?;
                 file.write_all_at(&bytes, 0)?;
-                file.sync_all()?;
+                sync_or_drop_pages(file)?;
             }
         }
         Ok(())

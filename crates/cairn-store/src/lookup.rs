@@ -111,7 +111,7 @@ impl Store {
 
     /// Returns `None` if the payload has just been deleted or quarantined.
     pub(crate) fn read_row_envelope(&self, row: &PayloadRow) -> Result<Option<Envelope>> {
-        match self.read_row(&mut row.clone(), |row| row.read_envelope(&self.volume().records)) {
+        match self.read_row(&mut row.clone(), PayloadRow::read_envelope) {
             Err(StoreError::NotHeld(_) | StoreError::Corrupt(_)) => Ok(None),
             result => result.map(Some),
         }

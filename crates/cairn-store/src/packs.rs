@@ -46,6 +46,9 @@ pub trait PackReader: Send + Sync {
     /// Returns fewer bytes only if the object store has confirmed that the pack is missing or shorter. Any doubt is an
     /// error, which the store treats as an outage.
     fn read_range(&self, pack: &StoredPack, range: Range<u64>) -> Result<Bytes, String>;
+
+    /// Makes the next reads of `pack` reach its disk, if they pass through a cache.
+    fn drop_cached_bytes(&self, _pack: &StoredPack) {}
 }
 
 /// A pack and its index, in the object store.
@@ -160,6 +163,12 @@ pub fn visit_packs(connection: &Connection, mut visit: impl FnMut(IndexedPack) -
 pub(crate) struct RemotePack {
     reader: Arc<dyn PackReader>,
     stored: StoredPack,
+}
+
+impl RemotePack {
+    pub fn drop_cached_bytes(&self) {
+        self.reader.drop_cached_bytes(&self.stored);
+    }
 }
 
 impl PayloadStore for RemotePack {

@@ -22,6 +22,7 @@ use crate::config::Notice;
 use crate::error::{Result, StoreError};
 use crate::index::row::{PayloadRow, find_row, find_whole_rows};
 use crate::payload_store::{LoadedBytes, PayloadStore};
+use crate::record::Records;
 use crate::store::Store;
 
 /// Bounds the memory of [`Store::find_quarantine_time`].
@@ -50,11 +51,17 @@ struct RecordCache {
 
 impl RecordCache {
     /// Returns the first of `chunk_indexes`. From a pack, it fetches the others with it.
-    fn read_chunk(&mut self, store: &Store, row: &PayloadRow, chunk_indexes: Range<u32>) -> Result<Bytes> {
+    fn read_chunk(
+        &mut self,
+        store: &Store,
+        row: &PayloadRow,
+        records: &Records,
+        chunk_indexes: Range<u32>,
+    ) -> Result<Bytes> {
         let (location, index) = (row.get_record_location(), chunk_indexes.start);
         if !row.is_packed() {
             let hashes = self.hashes.as_ref().expect("opening a local record reads its head");
-            return store.volume().records.read_chunk(&location, hashes, index);
+            return records.read_chunk(&location, hashes, index);
         }
         if !self.packed_bytes.contains_range(&location.get_chunk_addresses(index..index + 1)) {
             let (pack, mut addresses) =
@@ -84,8 +91,7 @@ impl RecordCache {
 
 impl PayloadReader {
     fn open(store: &Store, mut row: PayloadRow, range: ByteRange) -> Result<Self> {
-        let records = &store.volume().records;
-        let (envelope, hashes) = store.read_row(&mut row, |row| {
+        let (envelope, hashes) = store.read_row(&mut row, |row, records| {
             if row.is_packed() {
                 return Ok((row.read_envelope(records)?, None));
             }
@@ -120,7 +126,9 @@ impl PayloadReader {
         let Some(index) = self.unread_chunks.clone().next() else { return Ok(None) };
         let chunk_count = read_ahead_bytes.div_ceil(CHUNK_BYTES as usize).min(self.unread_chunks.len()) as u32;
         let (store, cache) = (&self.store, &mut self.cache);
-        let chunk = store.read_row(&mut self.row, |row| cache.read_chunk(store, row, index..index + chunk_count))?;
+        let chunk = store.read_row(&mut self.row, |row, records| {
+            cache.read_chunk(store, row, records, index..index + chunk_count)
+        })?;
         self.unread_chunks.start += 1;
         let offset = index * CHUNK_BYTES;
         let start = self.range.start.saturating_sub(offset) as usize;
@@ -173,6 +181,20 @@ impl Store {
         self.read_first_intact(id, PayloadReader::verify_range)
     }
 
+    /// Returns whether the disk, and not only the page cache, has an intact copy of `id`. A corrupt one is quarantined.
+    pub fn has_intact_copy(&self, id: ObservationId) -> Result<bool> {
+        let verify_copy = |mut reader: PayloadReader| {
+            if reader.is_packed() {
+                return reader.verify_range().map(drop);
+            }
+            self.read_row(&mut reader.row, PayloadRow::verify_on_disk)
+        };
+        match self.read_first_intact(id, verify_copy) {
+            Err(StoreError::Corrupt(_)) => Ok(false),
+            result => Ok(result?.is_some()),
+        }
+    }
+
     /// As [`Self::open_verified_payload`], but `read` verifies each copy, so that it can keep the bytes.
     pub fn read_first_intact<T>(
         &self,
@@ -193,27 +215,34 @@ impl Store {
         result
     }
 
-    /// Runs `read` on `row`, and quarantines its record if that is corrupt. A read of a packed record is repeated first,
-    /// because the record may have just moved there, or the network may have altered it; `row` is then updated.
+    /// Runs `read` on `row`, and quarantines its record if that is corrupt. It first repeats the read without the page
+    /// cache, which may have kept a wrong read. If the record is in a pack, or has just moved there, it updates `row`.
     pub(crate) fn read_row<T>(
         &self,
         row: &mut PayloadRow,
-        mut read: impl FnMut(&PayloadRow) -> Result<T>,
+        mut read: impl FnMut(&PayloadRow, &Records) -> Result<T>,
     ) -> Result<T> {
-        let mut result = read(row);
+        let records = &self.volume().records;
+        let mut result = read(row, records);
         if result.as_ref().is_err_and(StoreError::is_unreadable_record)
             && let Some(current) = self.read_index(|connection| find_row(connection, row.location.alias))?
-            && current.is_packed()
             && current.arrival == row.arrival
         {
-            *row = current;
-            result = read(row);
+            if current.is_packed() {
+                if row.is_packed() {
+                    self.open_pack(row.location.address)?.drop_cached_bytes();
+                }
+                *row = current;
+                result = read(row, records);
+            } else if matches!(result, Err(StoreError::Corrupt(_))) {
+                result = read(row, &records.bypass_cache(row.location.get_end_address()));
+            }
         }
         result.map_err(|error| self.handle_read_error(row, error))
     }
 
     /// Quarantines `row` if `error` calls for that, and returns the error for the reader.
-    pub(crate) fn handle_read_error(&self, row: &PayloadRow, error: StoreError) -> StoreError {
+    fn handle_read_error(&self, row: &PayloadRow, error: StoreError) -> StoreError {
         if !self.must_quarantine(row, &error) {
             return error;
         }
@@ -257,9 +286,7 @@ impl Store {
 
     /// Returns whether a second read from the disk also finds wrong bytes. A cable or a controller may have altered the first.
     fn confirm_corruption(&self, row: &PayloadRow) -> bool {
-        let records = &self.volume().records;
-        records.segments.drop_cached_pages(records.get_range(&row.location));
-        matches!(row.verify_record(records), Err(StoreError::Corrupt(_)))
+        matches!(row.verify_on_disk(&self.volume().records), Err(StoreError::Corrupt(_)))
     }
 
     /// As [`Self::start_quarantine`], after a read that failed with `error`.

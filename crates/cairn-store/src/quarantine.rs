@@ -23,7 +23,7 @@ pub use self::reader::QuarantineReader;
 use crate::directory::{replace_file, sync_directory, write_file_atomically};
 use crate::error::ignore_not_found;
 use crate::index::damage::DamagedRange;
-use crate::segments::Segments;
+use crate::segment_reader::SegmentReader;
 
 const UNIDENTIFIED_PREFIX: &str = "unidentified-";
 pub const CONTROL_RECORDS_FILE: &str = "control-records-lost";
@@ -128,9 +128,9 @@ impl Quarantine {
         Ok(())
     }
 
-    /// Copies `range` durably. Fails, and keeps no file, if any byte cannot be read or written.
-    pub fn copy_range(&self, segments: &Segments, range: &DamagedRange) -> io::Result<()> {
-        let addresses = &range.addresses;
+    /// Copies `range` from the disk, durably. Fails, and keeps no file, if any byte cannot be read or written.
+    pub fn copy_range(&self, reader: &SegmentReader, range: &DamagedRange) -> io::Result<()> {
+        let (addresses, reader) = (&range.addresses, reader.bypass_cache(range.addresses.end));
         let name = match range.alias {
             Some(alias) => alias.to_string().replace(':', "-"),
             // Addresses are reused, so the address alone could name an earlier file.
@@ -140,7 +140,7 @@ impl Quarantine {
         replace_file(&self.path.join(name), |file| {
             for address in addresses.clone().step_by(COPY_BLOCK_BYTES as usize) {
                 let mut block = vec![0; COPY_BLOCK_BYTES.min(addresses.end - address) as usize];
-                segments.read_at(address, &mut block)?;
+                reader.read_at(address, &mut block)?;
                 file.write_all(&block)?;
             }
             Ok(())

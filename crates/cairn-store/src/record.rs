@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
 use cairn_model::alias::Alias;
@@ -15,6 +16,7 @@ use cairn_model::storage::{StorageClass, StorageProfile};
 use crate::config::StoreConfig;
 use crate::error::{Result, StoreError};
 use crate::payload_store::PayloadStore;
+use crate::segment_reader::SegmentReader;
 use crate::segments::{SECTOR_BYTES, SEGMENT_BYTES, Segments};
 
 /// Nonce (8), class (1), checksum (8) and envelope length (2).
@@ -157,10 +159,11 @@ pub fn compute_checksum(address: u64, bytes: &[u8]) -> i64 {
 }
 
 /// Returns whether a node of the store's fleet has signed the envelope.
-pub type SignatureCheck = Box<dyn Fn(&Envelope) -> bool + Send + Sync>;
+pub type SignatureCheck = Arc<dyn Fn(&Envelope) -> bool + Send + Sync>;
 
 pub struct Records {
-    pub segments: Segments,
+    pub segments: Arc<Segments>,
+    pub reader: SegmentReader,
     nonce: u64,
     /// Lets a scan accept a record with another nonce, as one has that was written under an earlier `store.json`.
     signature_check: Option<SignatureCheck>,
@@ -171,7 +174,7 @@ pub struct Records {
 impl PayloadStore for Records {
     fn read_bytes(&self, addresses: Range<u64>) -> Result<Bytes> {
         let mut bytes = vec![0; (addresses.end - addresses.start) as usize];
-        self.segments.read_written_bytes(addresses.start, &mut bytes)?;
+        self.reader.read_written_bytes(addresses.start, &mut bytes)?;
         Ok(bytes.into())
     }
 }
@@ -179,21 +182,32 @@ impl PayloadStore for Records {
 impl Records {
     pub fn new(segments: Segments, profile: &StorageProfile, nonce: u64) -> Self {
         let alignment_bytes = if profile.is_archive { SECTOR_BYTES } else { 4096 };
-        Self { segments, nonce, signature_check: None, alignment_bytes }
+        Self { nonce, alignment_bytes, ..Self::from_segments(segments) }
+    }
+
+    fn from_segments(segments: Segments) -> Self {
+        let segments = Arc::new(segments);
+        let reader = SegmentReader::new(segments.clone());
+        Self { segments, reader, nonce: 0, signature_check: None, alignment_bytes: SECTOR_BYTES }
+    }
+
+    /// Returns the same records with the reader of [`SegmentReader::bypass_cache`].
+    pub fn bypass_cache(&self, end_address: u64) -> Self {
+        let (segments, signature_check) = (self.segments.clone(), self.signature_check.clone());
+        Self { segments, reader: self.reader.bypass_cache(end_address), signature_check, ..*self }
     }
 
     pub fn open_writable(config: &StoreConfig, nonce: u64) -> io::Result<Self> {
         let fleet = config.fleet.clone();
         let signature_check = config.owner_fleet.clone().map(|owner| -> SignatureCheck {
-            Box::new(move |envelope| envelope.verify(&fleet, &*owner.signer).is_ok())
+            Arc::new(move |envelope| envelope.verify(&fleet, &*owner.signer).is_ok())
         });
         Ok(Self { signature_check, ..Self::new(Segments::open_writable(config)?, &config.get_profile(), nonce) })
     }
 
     /// For reads at known locations, which need neither the nonce nor the alignment.
     pub fn open_for_lookup(data_directory: &Path) -> Self {
-        let segments = Segments::open_read_only(data_directory);
-        Self { segments, nonce: 0, signature_check: None, alignment_bytes: SECTOR_BYTES }
+        Self::from_segments(Segments::open_read_only(data_directory))
     }
 
     pub fn is_signed_by_fleet(&self, envelope: &Envelope) -> bool {
@@ -257,7 +271,7 @@ impl Records {
         while let Some(start) = self.find_aligned_data(range.clone())? {
             let scanned_bytes = SCAN_WINDOW_BYTES.min(range.end - start) as usize;
             let mut window = vec![0; scanned_bytes + MAX_PREFIX_BYTES];
-            let mut skipped = self.segments.read_readable_sectors(start, &mut window)?;
+            let mut skipped = self.reader.read_readable_sectors(start, &mut window)?;
             let found = self.iter_aligned_words(&window[..scanned_bytes]).find_map(|(offset, nonce)| {
                 let prefix = (nonce != 0).then(|| RecordPrefix::parse(start + offset as u64, &window[offset..]))??;
                 is_accepted(nonce, &prefix).then_some((nonce, prefix))
@@ -306,7 +320,7 @@ impl Records {
     /// Verifies the whole payload against its header, and rewrites the chunk hashes if only they are damaged.
     fn verify_unindexed(&self, prefix: RecordPrefix) -> Result<RecordHead> {
         let location = prefix.location;
-        let head = prefix.verify_payload(|address, chunk| self.segments.read_written_bytes(address, chunk))?;
+        let head = prefix.verify_payload(|address, chunk| self.reader.read_written_bytes(address, chunk))?;
         let head = head.ok_or(StoreError::Corrupt(location.alias))?;
         if !head.hashes.as_table().is_empty() && self.read_head(&location).is_err() {
             self.write_head(&head)?;

@@ -1,7 +1,7 @@
 //! Opening a store. Recovery frees only bytes that it can explain, and reports every sole copy that it cannot serve.
 //!
 //! 1. `probe` removes the rows whose records are gone.
-//! 2. Whole records in the `gaps`, the space that the index does not claim, are adopted.
+//! 2. Whole records in the `gaps`, the space that the index does not claim, are adopted. Gaps are read from the disk.
 //! 3. `triage` decides what the other bytes in the gaps are. Partial payloads are adopted, and damaged bytes are copied
 //!    to the quarantine. They stay where they are if that fails, as do bytes that could not be read.
 //! 4. The rest of the gaps is freed.
@@ -27,8 +27,8 @@ use cairn_model::storage::{
 };
 use roaring::RoaringBitmap;
 
-pub use self::gaps::merge_ranges;
-use self::gaps::{Gaps, find_gaps, subtract_ranges};
+use self::gaps::{Gaps, find_gaps};
+pub use self::gaps::{merge_ranges, subtract_ranges};
 use self::probe::{MissingRow, find_rows_without_records};
 pub use self::salvage::{Salvage, finish_rebuild, is_rebuild_unfinished, mark_index_unreadable};
 use self::salvage::{check_read_timeout, is_index_marked_unreadable};
@@ -45,7 +45,7 @@ use crate::index::damage::{
     DamagedRange, clear_damaged_ranges, delete_damaged_range, insert_damaged_range, insert_loss, read_damaged_ranges,
     read_losses,
 };
-use crate::index::file::IndexFile;
+use crate::index::file::{IndexFile, reload_index_files};
 use crate::index::headers::read_restored_headers;
 use crate::index::item_row::ItemDecoder;
 use crate::index::read::{read_alias_set, read_entries, read_unmarked_aliases};
@@ -63,6 +63,8 @@ use crate::zero_fill::ZeroFill;
 
 /// A larger index would take too long to read at a start. Its damage is found when a read meets it.
 const MAX_CHECKED_INDEX_BYTES: u64 = 32 << 20;
+/// A record that one wrong read has hidden would be freed.
+const ADOPTION_PASS_COUNT: usize = 2;
 const ADOPTION_BATCH_COUNT: usize = 1024;
 /// The log of one such batch fits in the reserved space.
 const FULL_DISK_BATCH_COUNT: usize = 16;
@@ -138,6 +140,8 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
             tracing::warn!(%cause, "rebuilding the damaged index from the records");
             let rebuild_index = |has_failed: bool| {
                 let is_disk_full = has_failed || is_nearly_full(&config.directory);
+                // One wrong read may have stayed in the cache.
+                reload_index_files(&config.directory);
                 let salvage = Salvage::prepare(&directory, &index_file, &records, is_forced)?;
                 directory.write_identity()?;
                 index_file.delete_files()?;
@@ -314,8 +318,10 @@ impl<'a> Recovery<'a> {
         let records = self.records;
         let mut gaps = find_gaps(&self.index.connection, records, start_address)?;
         let mut unreadable_addresses = Vec::new();
-        if self.adopt_whole_records(&gaps, &mut unreadable_addresses)? > 0 {
-            gaps = find_gaps(&self.index.connection, records, start_address)?;
+        for _ in 0..ADOPTION_PASS_COUNT {
+            if self.adopt_whole_records(&gaps, &mut unreadable_addresses)? > 0 {
+                gaps = find_gaps(&self.index.connection, records, start_address)?;
+            }
         }
         let (mut retained, replaced) = self.list_absent_records()?;
         retained.extend(replaced.iter().cloned());
@@ -384,9 +390,9 @@ impl<'a> Recovery<'a> {
 
     /// Returns the number of whole records in `gaps`. Adds where a media error may have hidden one to `unreadable`.
     fn adopt_whole_records(&mut self, gaps: &Gaps, unreadable: &mut Vec<Range<u64>>) -> Result<usize> {
-        let (mut batch, mut found_count) = (Vec::new(), 0);
+        let (records, mut batch, mut found_count) = (self.records.bypass_cache(u64::MAX), Vec::new(), 0);
         for mut gap in gaps.ranges.iter().cloned() {
-            while let Some(head) = self.records.find_whole_record(gap.clone(), unreadable)? {
+            while let Some(head) = records.find_whole_record(gap.clone(), unreadable)? {
                 gap.start = self.records.get_range(&head.location).end;
                 batch.push(Adoption { head, chunks: None });
                 found_count += 1;
@@ -436,7 +442,8 @@ impl<'a> Recovery<'a> {
         unreadable_addresses: Vec<Range<u64>>,
     ) -> Result<Vec<Finding>> {
         let (connection, has_sole_copies) = (&self.index.connection, self.profile.has_sole_copies);
-        let triage = Triage::new(connection, self.records, has_sole_copies, suspect_end, unreadable_addresses)?;
+        let records = self.records.bypass_cache(u64::MAX);
+        let triage = Triage::new(connection, &records, has_sole_copies, suspect_end, unreadable_addresses)?;
         let mut findings = Vec::new();
         for gap in gaps.ranges.iter().flat_map(|gap| subtract_ranges(gap, absent_addresses)) {
             let max_end_address = if gap.end == gaps.end_address { u64::MAX } else { gap.end };
@@ -468,7 +475,7 @@ impl<'a> Recovery<'a> {
             damaged.iter().chain(&unread).try_for_each(|range| insert_damaged_range(change.connection, range))
         })?;
         damaged.retain(|range| {
-            let result = self.directory.quarantine.copy_range(&self.records.segments, range);
+            let result = self.directory.quarantine.copy_range(&self.records.reader, range);
             match &result {
                 Ok(()) => tracing::error!(?range, "moved damaged bytes to the quarantine"),
                 Err(error) => tracing::error!(?range, %error, "cannot copy damaged bytes; they stay in the segments"),

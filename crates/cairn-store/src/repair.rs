@@ -15,7 +15,7 @@ use crate::error::{Result, StoreError};
 use crate::identity::{DirectoryLock, Identity};
 use crate::index::consistency::check_consistency;
 use crate::index::damage::read_losses;
-use crate::index::file::IndexFile;
+use crate::index::file::{IndexFile, reload_index_files};
 use crate::index::row::visit_rows;
 use crate::packs::{FIRST_PACKED_ADDRESS, StoredPack, count_damaged_payloads, visit_packs};
 use crate::record::Records;
@@ -58,7 +58,8 @@ pub fn check_directory(config: &StoreConfig) -> Result<RepairReport> {
     let _lock = DirectoryLock::acquire(&config.directory)?;
     let mut report = RepairReport::default();
     check_identity(config, &mut report.problems)?;
-    let records = Records::open_for_lookup(&config.directory);
+    let records = Records::open_for_lookup(&config.directory).bypass_cache(u64::MAX);
+    reload_index_files(&config.directory);
     let index_file = IndexFile::detect_format(&config.directory)?;
     if index_file.is_empty()? {
         if read_generation(&config.directory).is_some() || records.segments.find_end_address().is_ok_and(|end| end > 0)
@@ -124,6 +125,7 @@ pub fn repair_directory(config: &StoreConfig, forces_rebuild: bool) -> Result<Re
     {
         let _lock = DirectoryLock::acquire(&config.directory)?;
         check_identity(config, &mut problems)?;
+        reload_index_files(&config.directory);
         match IndexFile::detect_format(&config.directory).and_then(|file| file.correct_pages(true)) {
             // The recovery decides whether to wait for the disk.
             Err(StoreError::IndexUnreadable(_)) => {}

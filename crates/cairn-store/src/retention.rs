@@ -102,7 +102,7 @@ pub fn index_record(
 fn holds_only_zeros(records: &Records, addresses: Range<u64>) -> bool {
     let is_zero_block = |start: u64| {
         let mut block = vec![0; READ_BLOCK_BYTES.min(addresses.end - start) as usize];
-        records.segments.read_at(start, &mut block).is_ok() && is_zero(&block)
+        records.reader.read_at(start, &mut block).is_ok() && is_zero(&block)
     };
     records.list_short_segments(&addresses).is_ok_and(|segments| segments.is_empty())
         && addresses.clone().step_by(READ_BLOCK_BYTES as usize).all(is_zero_block)
@@ -111,6 +111,9 @@ fn holds_only_zeros(records: &Records, addresses: Range<u64>) -> bool {
 impl Group<'_, '_> {
     /// [`Outcome::is_complete`] says whether the record got a row. Otherwise its alias is held again, and it is freed.
     pub fn apply_restoration(&mut self, head: &RecordHead) -> ChangeResult {
+        if let Some(error) = self.sync_error {
+            return Ok(Err(error.clone()));
+        }
         let location = head.location;
         remove_damaged_addresses(self.index.connection, &self.volume.records.get_range(&location))?;
         let is_duplicate = find_row(self.index.connection, location.alias)?.is_some_and(|row| row.is_whole());
@@ -133,7 +136,7 @@ impl Store {
         aliases.shuffle(&mut rand::rng());
         for alias in aliases {
             let row = self.read_index(|connection| find_row(connection, alias))?;
-            if row.is_some_and(|row| row.verify_record(&volume.records).is_err()) {
+            if row.is_some_and(|row| row.verify_on_disk(&volume.records).is_err()) {
                 break;
             }
             volume.unreadable.lock().remove(&alias);
@@ -148,8 +151,8 @@ impl Store {
         self.retry_unreadable_sole_copies()?;
         let due_ranges = volume.retained.lock().start_round();
         let read_result = due_ranges.into_iter().try_for_each(|RetainedRange { range, class, .. }| {
-            let mut addresses = range.addresses;
-            while let Some(mut head) = volume.records.find_whole_record(addresses.clone(), &mut Vec::new())? {
+            let (records, mut addresses) = (volume.records.bypass_cache(range.addresses.end), range.addresses);
+            while let Some(mut head) = records.find_whole_record(addresses.clone(), &mut Vec::new())? {
                 addresses.start = volume.records.get_range(&head.location).end;
                 volume.records.segments.mark_dirty(head.location.address..addresses.start)?;
                 head.class = class.unwrap_or(head.class);
@@ -164,7 +167,7 @@ impl Store {
                 });
             }
             // A robot writes zeros ahead of its puts. The next start frees them.
-            if range.alias.is_none() && !addresses.is_empty() && holds_only_zeros(&volume.records, addresses.clone()) {
+            if range.alias.is_none() && !addresses.is_empty() && holds_only_zeros(&records, addresses.clone()) {
                 volume.change_retained(|retained| retained.remove_addresses(&addresses));
             }
             Ok(())

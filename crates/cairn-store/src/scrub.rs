@@ -1,4 +1,4 @@
-//! The scrub, which reads every payload in turn to find damage before a client or a peer does, and the report of damage.
+//! The scrub, which reads every payload from the disk in turn to find damage before a client or a peer does, and the report of damage.
 
 use std::sync::atomic::Ordering;
 
@@ -90,6 +90,8 @@ impl Store {
     /// The removals of corrupt payloads share commits, so mass damage takes no sync per payload.
     pub fn scrub_payloads(&self, budget_bytes: u64) -> Result<ScrubReport> {
         let (volume, mut report, mut removals) = (self.volume(), ScrubReport::default(), Vec::new());
+        let first_address = volume.scrub_cursor.load(Ordering::Relaxed).cast_unsigned();
+        let records = volume.records.bypass_cache(first_address.saturating_add(budget_bytes));
         let mut retentions = Vec::new();
         while report.read_bytes < budget_bytes && !report.is_cycle_complete {
             let addresses = [volume.scrub_cursor.load(Ordering::Relaxed), FIRST_PACKED_ADDRESS.cast_signed()];
@@ -102,7 +104,13 @@ impl Store {
                 break;
             };
             report.read_bytes += get_allocated_bytes(row.location.size_bytes);
-            match row.verify_record(&volume.records) {
+            records.reader.extend_read_ahead(row.location.get_end_address());
+            let result = match row.verify_record(&records) {
+                // The bytes that were read ahead may be older than the record.
+                Err(StoreError::Corrupt(_)) => row.verify_on_disk(&volume.records),
+                result => result,
+            };
+            match result {
                 Ok(()) => {
                     report.verified_count += 1;
                     volume.unreadable.lock().remove(&row.location.alias);

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
-use std::num::{NonZeroU64, NonZeroUsize};
+use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
@@ -16,11 +16,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use lru::LruCache;
 use parking_lot::Mutex;
-use rustix::fs::{Advice, FallocateFlags, Mode, OFlags, SeekFrom, fadvise, fallocate, openat, seek, statfs};
+use rustix::fs::{FallocateFlags, Mode, OFlags, SeekFrom, fallocate, openat, seek, statfs};
 use rustix::io::Errno;
 
 use crate::config::{DurableStep, FaultInjector, ReadFaultInjector, StoreConfig};
 use crate::error::{describe_inconsistent_listing, ignore_not_found, is_media_error};
+use crate::page_cache::drop_cached_pages;
 
 pub const SEGMENT_DIRECTORY: &str = "segments";
 /// A 200 GB satellite has 12 segments, which bounds both its open files and the syncs per group.
@@ -205,15 +206,20 @@ impl Segments {
         self.read_fault_injector.as_ref().map_or(Ok(()), |inject_fault| inject_fault(addresses))
     }
 
-    /// Fills `buffer`. Like holes, the bytes beyond the end of a segment file and those of a missing one read as zeros.
-    /// Returns whether there were none of those.
-    pub fn read_at(&self, address: u64, buffer: &mut [u8]) -> io::Result<bool> {
+    /// Fills `buffer` with `read_piece`, which gets a file, the address of a part of `buffer` in it, and that part. Like
+    /// holes, the bytes of a missing file read as zeros. Returns whether the files had all the bytes.
+    pub fn read_pieces(
+        &self,
+        address: u64,
+        buffer: &mut [u8],
+        read_piece: impl Fn(&File, u64, &mut [u8]) -> io::Result<bool>,
+    ) -> io::Result<bool> {
         self.inject_read_fault(address..address + buffer.len() as u64)?;
         let mut is_present = true;
         for piece in split_range(address, buffer.len()) {
-            let part = &mut buffer[piece.bytes];
+            let (part_address, part) = (address + piece.bytes.start as u64, &mut buffer[piece.bytes]);
             match self.find_file(piece.segment)? {
-                Some(file) => is_present &= read_or_fill_zeros(&file, piece.file_offset, part)?,
+                Some(file) => is_present &= read_piece(&file, part_address, part)?,
                 None => {
                     part.fill(0);
                     is_present = false;
@@ -223,42 +229,15 @@ impl Segments {
         Ok(is_present)
     }
 
-    /// Reads bytes that were written, and repeats the read once after a media error. Fails with
-    /// [`io::ErrorKind::UnexpectedEof`] if their file is missing or ends before them.
-    pub fn read_written_bytes(&self, address: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let is_present = match self.read_at(address, buffer) {
-            Err(error) if is_media_error(&error) => self.read_at(address, buffer)?,
-            result => result?,
+    /// Returns a descriptor that no other reader or writer shares, or `None` if the file is missing.
+    pub fn open_unshared_file(&self, segment: u64) -> io::Result<Option<File>> {
+        let file = match &self.directory_file {
+            Some(directory) => openat(directory, format_file_name(segment), OFlags::CLOEXEC, Mode::empty())
+                .map(File::from)
+                .map_err(Into::into),
+            None => File::open(self.get_path(segment)),
         };
-        if !is_present {
-            let cause = format!("the segment file of {} bytes at address {address} is missing or short", buffer.len());
-            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, cause));
-        }
-        Ok(())
-    }
-
-    /// As [`Self::read_at`], but sectors that the disk cannot read become zeros. Returns their addresses.
-    pub fn read_readable_sectors(&self, address: u64, buffer: &mut [u8]) -> io::Result<Vec<Range<u64>>> {
-        match self.read_at(address, buffer) {
-            Err(error) if is_media_error(&error) => {}
-            result => return result.map(|_| Vec::new()),
-        }
-        let (mut address, mut rest, mut unreadable) = (address, buffer, Vec::<Range<u64>>::new());
-        while !rest.is_empty() {
-            let length = rest.len().min((SECTOR_BYTES - address % SECTOR_BYTES) as usize);
-            let sector = rest.split_off_mut(..length).expect("length is at most that of the rest");
-            let end_address = address + length as u64;
-            match self.read_at(address, sector) {
-                Err(error) if is_media_error(&error) => {
-                    sector.fill(0);
-                    let previous = unreadable.pop_if(|previous| previous.end == address);
-                    unreadable.push(previous.map_or(address, |previous| previous.start)..end_address);
-                }
-                result => drop(result?),
-            }
-            address = end_address;
-        }
-        Ok(unreadable)
+        self.check_lookup(segment, file)
     }
 
     /// Without `may_create`, it skips missing files: a new one would conflict with the file that the operator restores.
@@ -315,25 +294,14 @@ impl Segments {
         }
     }
 
-    /// Makes the next read of `range` go to the disk, unless its pages are dirty.
-    pub fn drop_cached_pages(&self, range: Range<u64>) {
-        for Piece { segment, file_offset, bytes } in split_range(range.start, (range.end - range.start) as usize) {
-            if let Ok(file) = self.open_file(segment, false) {
-                // Linux keeps a page that the range covers only in part.
-                let start_offset = file_offset - file_offset % WRITEBACK_BLOCK_BYTES;
-                let end_offset = (file_offset + bytes.len() as u64).next_multiple_of(WRITEBACK_BLOCK_BYTES);
-                let _ = fadvise(&*file, start_offset, NonZeroU64::new(end_offset - start_offset), Advice::DontNeed);
-            }
-        }
-    }
-
     /// Zeroes `range`, and returns its whole blocks to the file system.
     pub fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
         self.begin_step(DurableStep::PunchHole)?;
         self.change_range(range, false, |file, piece| punch_file(file, piece.file_offset, piece.bytes.len() as u64))
     }
 
-    /// Includes `range`, which an earlier process wrote, in the next sync.
+    /// Includes `range`, which an earlier process wrote, in the next sync. That sync writes no page whose writeback has
+    /// failed, so the caller has verified the bytes on the disk.
     pub fn mark_dirty(&self, range: Range<u64>) -> io::Result<()> {
         self.change_range(range, false, |_, _| Ok(()))
     }
@@ -350,6 +318,7 @@ impl Segments {
         let sync_file = |file: &Arc<File>| self.begin_step(DurableStep::SyncSegment).and_then(|()| file.sync_data());
         let result = files.values().try_for_each(sync_file);
         if result.is_err() {
+            files.values().for_each(|file| drop_cached_pages(file));
             self.failed_sync_count.fetch_add(1, Ordering::SeqCst);
             self.dirty_files.lock().extend(files);
         }
@@ -420,28 +389,34 @@ impl Segments {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::segment_reader::SegmentReader;
 
     #[test]
     fn ranges_cross_the_boundaries_of_more_segments_than_are_cached() {
         let directory = tempfile::tempdir().unwrap();
         fs::create_dir(directory.path().join(SEGMENT_DIRECTORY)).unwrap();
-        let segments = Segments {
+        let segments = Arc::new(Segments {
             directory_file: Some(File::open(directory.path().join(SEGMENT_DIRECTORY)).unwrap()),
             fault_injector: Some(Arc::new(|_| Ok(()))),
             ..Segments::open_read_only(directory.path())
-        };
+        });
         let addresses = (1..=40).map(|index| index * SEGMENT_BYTES - 4096);
         let expected: Vec<u8> = (0..8192).map(|index| (index % 251) as u8).collect();
         addresses.clone().for_each(|address| segments.write_at(address, &expected).unwrap());
         assert_eq!(segments.find_end_address().unwrap(), 40 * SEGMENT_BYTES + 4096);
         for address in addresses {
-            let mut actual = vec![1; 8192];
-            segments.read_at(address, &mut actual).unwrap();
-            assert_eq!(actual, expected);
+            let check_bytes = |expected: &[u8]| {
+                let reader = SegmentReader::new(segments.clone());
+                for reader in [reader.bypass_cache(u64::MAX), reader] {
+                    let mut actual = vec![1; 8192];
+                    assert!(reader.read_at(address, &mut actual).unwrap());
+                    assert_eq!(actual, expected);
+                }
+            };
+            check_bytes(&expected);
             assert_eq!(segments.find_data(address..address + SEGMENT_BYTES).unwrap(), Some(address));
             segments.punch_hole(address..address + 8192).unwrap();
-            segments.read_at(address, &mut actual).unwrap();
-            assert_eq!(actual, [0; 8192]);
+            check_bytes(&[0; 8192]);
         }
         assert_eq!(segments.cached_files.lock().len(), MAX_CACHED_FILE_COUNT.get());
     }

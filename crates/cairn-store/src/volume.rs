@@ -22,6 +22,7 @@ use crate::record::{Location, Records};
 use crate::recovery::mark_index_unreadable;
 use crate::removal_log::RemovalLog;
 use crate::retention::RetainedRanges;
+use crate::segment_reader::SegmentReader;
 use crate::space::Allocator;
 use crate::zero_fill::ZeroFill;
 
@@ -217,11 +218,14 @@ impl Volume {
         let overlaps = |extent: &Arc<Extent>| {
             extent.location.address < start + BLOCK_BYTES && start < extent.location.get_end_address()
         };
-        let mut block = [0; BLOCK_BYTES as usize];
+        let reads_zeros = |reader: &SegmentReader| {
+            let mut block = [0; BLOCK_BYTES as usize];
+            reader.read_at(start, &mut block).is_ok() && block == [0; BLOCK_BYTES as usize]
+        };
         if start + BLOCK_BYTES <= space.allocator.get_recovery_address()
             && !extents.iter().any(overlaps)
-            && self.records.segments.read_at(start, &mut block).is_ok()
-            && block == [0; BLOCK_BYTES as usize]
+            && reads_zeros(&self.records.reader)
+            && reads_zeros(&self.records.reader.bypass_cache(0))
         {
             let _ = self.records.segments.punch_hole(start..start + BLOCK_BYTES);
         }
@@ -307,7 +311,7 @@ impl Volume {
     }
 
     /// Schedules a rebuild of the index if `error` shows that it is damaged. A media error may pass, so it only makes the
-    /// next start read the whole index.
+    /// next start read the whole index. A lost write only needs a restart.
     pub fn report_index_damage(&self, error: &StoreError) {
         let needs_restart = match error {
             StoreError::IndexDamaged(_) => self.directory.mark_index_damaged(),
@@ -317,6 +321,7 @@ impl Volume {
                 }
                 true
             }
+            StoreError::IndexWriteLost => true,
             _ => false,
         };
         if needs_restart {

@@ -160,11 +160,10 @@ impl PutWriter {
         let header = Header { metadata, size_bytes: writer.range.end, payload_hash: hashes.compute_payload_hash() };
         let sign_unless_repeated = || {
             let envelope = Envelope::sign(&header, alias, signer)?;
-            match writer.store.open_verified_payload(envelope.id()) {
-                Ok(Some(_)) => Err(StoreError::RepeatedPut(envelope.id())),
-                Ok(None) | Err(StoreError::Corrupt(_)) => Ok(envelope),
-                Err(error) => Err(error),
+            if writer.store.has_intact_copy(envelope.id())? {
+                return Err(StoreError::RepeatedPut(envelope.id()));
             }
+            Ok(envelope)
         };
         match sign_unless_repeated() {
             Ok(envelope) => writer.submit_range(envelope, hashes, StorageClass::Custody, callback),

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures_util::TryStreamExt;
 use futures_util::stream::{self, BoxStream, StreamExt};
+use object_store::list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
@@ -40,6 +42,8 @@ pub struct FaultyObjects {
     pub find_write_error: Mutex<fn(&Path) -> Option<&'static str>>,
     /// The time that a response needs for each [`PART_BYTES`], on a link that all responses share.
     pub part_duration: Mutex<Option<Duration>>,
+    /// A page has at most this many keys, and no continuation token.
+    pub page_key_count: Mutex<usize>,
     link: Arc<tokio::sync::Mutex<()>>,
 }
 
@@ -52,6 +56,7 @@ impl FaultyObjects {
             write_error: Mutex::default(),
             find_write_error: Mutex::new(|_| None),
             part_duration: Mutex::default(),
+            page_key_count: Mutex::new(usize::MAX),
             link: Arc::default(),
         })
     }
@@ -94,6 +99,17 @@ impl fmt::Debug for FaultyObjects {
 impl fmt::Display for FaultyObjects {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "FaultyObjects")
+    }
+}
+
+#[async_trait]
+impl PaginatedListStore for FaultyObjects {
+    async fn list_paginated(&self, prefix: Option<&str>, options: PaginatedListOptions) -> Result<PaginatedListResult> {
+        let mut objects: Vec<_> = self.list(prefix.map(Path::from).as_ref()).try_collect().await?;
+        objects.retain(|object| Some(object.location.as_ref()) > options.offset.as_deref());
+        objects.truncate(*self.page_key_count.lock());
+        let result = ListResult { objects, common_prefixes: Vec::new(), extensions: Default::default() };
+        Ok(PaginatedListResult { result, page_token: None })
     }
 }
 

@@ -5,6 +5,7 @@ mod damage;
 mod faulty_objects;
 mod fixture;
 mod hidden_packs;
+mod listings;
 mod outages;
 mod recovery;
 mod rollbacks;

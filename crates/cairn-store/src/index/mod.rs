@@ -16,6 +16,7 @@ pub mod row;
 pub mod streams;
 pub mod summaries;
 pub mod tiles;
+pub mod unsynced_writes;
 pub mod vfs;
 pub mod write;
 

@@ -99,6 +99,11 @@ impl PayloadRow {
         }
     }
 
+    /// As [`Self::verify_record`], with new reads that bypass the page cache.
+    pub fn verify_on_disk(&self, records: &Records) -> Result<()> {
+        self.verify_record(&records.bypass_cache(self.location.get_end_address()))
+    }
+
     /// Reads and verifies the head and all held chunks of a local record.
     pub fn verify_record(&self, records: &Records) -> Result<()> {
         match &self.chunks {

@@ -1,16 +1,18 @@
 //! An SQLite VFS (its interface to files) that seals each page that it writes, and verifies each page that it reads.
 //!
 //! SQLite has no checksums of its own, so a damaged page could otherwise change an answer or a receipt. This VFS opens
-//! files through the default one, and replaces four of their methods. A page that fails gives `SQLITE_IOERR_DATA`.
+//! files through the default one, and replaces seven of their methods. A page that fails gives `SQLITE_IOERR_DATA`.
+//! It also repeats the [`UnsyncedWrites`] after a failed sync.
 
 use std::cell::Cell;
 use std::ffi::{CStr, c_int, c_void};
 use std::sync::OnceLock;
-use std::{io, ptr};
+use std::{io, ptr, slice};
 
 use rusqlite::{Connection, ffi};
 
 use super::page_checksum::{PAGE_BYTES, Page, PageState, TRAILER_BYTES, seal_page, unseal_page};
+use super::unsynced_writes::{RawFile, UnsyncedWrites};
 
 const VFS_NAME: &CStr = c"cairn";
 /// Replaces `SQLITE_IOERR_CORRUPTFS`, which a statement reports as `SQLITE_CORRUPT`. SQLite itself never returns this one.
@@ -30,6 +32,33 @@ pub fn count_media_errors() -> u64 {
 struct Methods {
     replaced: ffi::sqlite3_io_methods,
     original: &'static ffi::sqlite3_io_methods,
+    unsynced_writes: UnsyncedWrites,
+}
+
+/// A file that [`open_file`] has opened, during one of SQLite's calls on it.
+struct OpenFile(*mut ffi::sqlite3_file);
+
+fn convert_code(code: c_int) -> Result<(), c_int> {
+    if code == ffi::SQLITE_OK { Ok(()) } else { Err(code) }
+}
+
+impl RawFile for OpenFile {
+    fn read_bytes(&self, offset: i64, buffer: &mut [u8]) -> Result<(), c_int> {
+        let (pointer, length) = (buffer.as_mut_ptr().cast(), buffer.len() as c_int);
+        // SAFETY: the file is open, and `pointer` has `length` bytes.
+        convert_code(unsafe { get_original_methods(self.0).xRead.unwrap()(self.0, pointer, length, offset) })
+    }
+
+    fn write_bytes(&self, offset: i64, bytes: &[u8]) -> Result<(), c_int> {
+        let (pointer, length) = (bytes.as_ptr().cast(), bytes.len() as c_int);
+        // SAFETY: the file is open, and `pointer` has `length` bytes.
+        convert_code(unsafe { get_original_methods(self.0).xWrite.unwrap()(self.0, pointer, length, offset) })
+    }
+
+    fn sync_bytes(&self, flags: c_int) -> Result<(), c_int> {
+        // SAFETY: the file is open.
+        convert_code(unsafe { get_original_methods(self.0).xSync.unwrap()(self.0, flags) })
+    }
 }
 
 /// Registers the VFS at the first call, and returns its name.
@@ -73,6 +102,13 @@ unsafe fn get_original_methods(file: *mut ffi::sqlite3_file) -> &'static ffi::sq
     unsafe { (*(*file).pMethods.cast::<Methods>()).original }
 }
 
+/// # Safety
+/// As for [`get_original_methods`]. SQLite makes one call on `file` at a time, and the result does not outlive this one.
+unsafe fn get_unsynced_writes<'a>(file: *mut ffi::sqlite3_file) -> &'a mut UnsyncedWrites {
+    // SAFETY: `pMethods` points into the file's own writable memory.
+    unsafe { &mut (*(*file).pMethods.cast::<Methods>().cast_mut()).unsynced_writes }
+}
+
 unsafe extern "C" fn open_file(
     vfs: *mut ffi::sqlite3_vfs,
     name: ffi::sqlite3_filename,
@@ -89,14 +125,17 @@ unsafe extern "C" fn open_file(
             let replaced = ffi::sqlite3_io_methods {
                 // Version 3 adds memory-mapped reads, which would bypass `read_file`.
                 iVersion: original.iVersion.min(2),
+                xClose: Some(close_file),
                 xRead: Some(read_file),
                 xWrite: Some(write_file),
+                xTruncate: Some(truncate_file),
+                xSync: Some(sync_file),
                 xDeviceCharacteristics: Some(get_characteristics),
                 xShmMap: original.xShmMap.and(Some(map_shared_memory)),
                 ..*original
             };
             let methods = file.byte_add(get_methods_offset(&*default)).cast::<Methods>();
-            methods.write(Methods { replaced, original });
+            methods.write(Methods { replaced, original, unsynced_writes: UnsyncedWrites::default() });
             (*file).pMethods = methods.cast();
         }
         code
@@ -143,14 +182,31 @@ unsafe extern "C" fn write_file(
     offset: i64,
 ) -> c_int {
     // SAFETY: the arguments are SQLite's own, and `buffer` has `length` bytes.
+    let (writes, bytes) = unsafe { (get_unsynced_writes(file), slice::from_raw_parts(buffer.cast(), length as usize)) };
+    let mut page = Page::try_from(bytes).ok();
+    page.iter_mut().for_each(seal_page);
+    let bytes = page.as_ref().map_or(bytes, |page| page);
+    writes.write_bytes(&OpenFile(file), offset, bytes).err().unwrap_or(ffi::SQLITE_OK)
+}
+
+unsafe extern "C" fn sync_file(file: *mut ffi::sqlite3_file, flags: c_int) -> c_int {
+    // SAFETY: the arguments are SQLite's own.
+    unsafe { get_unsynced_writes(file) }.sync_file(&OpenFile(file), flags).err().unwrap_or(ffi::SQLITE_OK)
+}
+
+unsafe extern "C" fn truncate_file(file: *mut ffi::sqlite3_file, size_bytes: i64) -> c_int {
+    // SAFETY: the arguments are SQLite's own.
     unsafe {
-        let write = get_original_methods(file).xWrite.unwrap();
-        if length as usize != PAGE_BYTES {
-            return write(file, buffer, length, offset);
-        }
-        let mut page = buffer.cast::<Page>().read();
-        seal_page(&mut page);
-        write(file, page.as_ptr().cast(), length, offset)
+        get_unsynced_writes(file).record_truncation(size_bytes);
+        get_original_methods(file).xTruncate.unwrap()(file, size_bytes)
+    }
+}
+
+unsafe extern "C" fn close_file(file: *mut ffi::sqlite3_file) -> c_int {
+    // SAFETY: the argument is SQLite's own. SQLite frees the memory without running a destructor.
+    unsafe {
+        *get_unsynced_writes(file) = UnsyncedWrites::default();
+        get_original_methods(file).xClose.unwrap()(file)
     }
 }
 

@@ -11,7 +11,7 @@ use super::{FIRST_PACKED_ADDRESS, StoredPack, find_pack, get_pack_addresses};
 use crate::error::{Result, StoreError};
 use crate::index::row::{PayloadRow, select_rows};
 use crate::payload_store::PayloadStore;
-use crate::record::{Location, RecordHead};
+use crate::record::{Location, RecordHead, Records};
 use crate::store::Store;
 
 /// Bounds the rows of a pack, and thereby the duration of the transactions that list and release it.
@@ -96,6 +96,21 @@ pub fn insert_plan(connection: &Connection, first_arrival: i64, last_arrival: i6
     Ok(connection.execute(sql, (rand::random::<Salt>(), first_arrival, last_arrival)).map(drop)?)
 }
 
+fn append_record(pack: &mut Vec<u8>, row: &PayloadRow, records: &Records) -> Result<PackEntry> {
+    let location = &row.location;
+    // Another pack has become its only copy since the rows were selected.
+    if row.is_packed() {
+        return Err(StoreError::NotHeld(location.alias));
+    }
+    let head = records.read_head(location)?;
+    let hashes = head.hashes.clone();
+    let entry = append_head(pack, head);
+    for index in get_chunk_indexes(&(0..location.size_bytes)) {
+        pack.extend_from_slice(&records.read_chunk(location, &hashes, index)?);
+    }
+    Ok(entry)
+}
+
 impl Store {
     /// Plans one pack that ends with the payload that reaches `target_bytes`, or a smaller one if `accepts_small`.
     /// `target_bytes` is at most 1 GiB. Only one thread may plan.
@@ -140,9 +155,13 @@ impl Store {
         let record_bytes: u64 = rows.iter().map(|row| row.location.get_end_address() - row.location.address).sum();
         let (mut bytes, mut entries, mut arrivals) =
             (begin_pack(&plan.salt, record_bytes as usize), Vec::new(), Vec::new());
-        for row in rows {
+        for mut row in rows {
             let record_offset = bytes.len();
-            match self.append_record(&mut bytes, &row).map_err(|error| self.handle_read_error(&row, error)) {
+            let append_row = |row: &PayloadRow, records: &Records| {
+                bytes.truncate(record_offset);
+                append_record(&mut bytes, row, records)
+            };
+            match self.read_row(&mut row, append_row) {
                 Ok(entry) => {
                     entries.push(entry);
                     arrivals.push(row.arrival);
@@ -152,17 +171,6 @@ impl Store {
             }
         }
         Ok(BuiltPack { bytes: bytes.into(), entries, arrivals })
-    }
-
-    fn append_record(&self, pack: &mut Vec<u8>, row: &PayloadRow) -> Result<PackEntry> {
-        let (records, location) = (&self.volume().records, &row.location);
-        let head = records.read_head(location)?;
-        let hashes = head.hashes.clone();
-        let entry = append_head(pack, head);
-        for index in get_chunk_indexes(&(0..location.size_bytes)) {
-            pack.extend_from_slice(&records.read_chunk(location, &hashes, index)?);
-        }
-        Ok(entry)
     }
 
     /// `stored` must be durable in the object store, and must have been read back and verified.

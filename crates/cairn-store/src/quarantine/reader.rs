@@ -8,6 +8,7 @@ use std::path::Path;
 use bytes::Bytes;
 
 use crate::error::Result;
+use crate::page_cache::drop_cached_pages;
 use crate::payload_store::PayloadStore;
 use crate::record::{MAX_PREFIX_BYTES, RecordHead, RecordPrefix};
 use crate::recovery::is_zero;
@@ -26,6 +27,7 @@ pub struct QuarantineReader {
 impl QuarantineReader {
     pub fn open(path: &Path) -> io::Result<Self> {
         let file = File::open(path)?;
+        drop_cached_pages(&file);
         Ok(Self { file_bytes: file.metadata()?.len(), file, next_offset: 0, has_damaged_bytes: false })
     }
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use rusqlite::Connection;
 
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 use crate::index::row::{PayloadRow, select_rows};
 use crate::packs::FIRST_PACKED_ADDRESS;
 use crate::payload_store::PayloadStore;
@@ -95,7 +95,11 @@ fn probe_heads(records: &Records, rows: Vec<PayloadRow>) -> Result<Vec<MissingRo
 
 /// Returns `None` if the head is intact.
 fn probe_head(records: &Records, row: PayloadRow) -> Result<Option<MissingRow>> {
-    match records.read_head(&row.location) {
+    let result = match records.read_head(&row.location) {
+        Err(StoreError::Corrupt(_)) => records.bypass_cache(0).read_head(&row.location),
+        result => result,
+    };
+    match result {
         Ok(_) => Ok(None),
         Err(error) if error.is_unreadable_record() => {
             Ok(Some(MissingRow { row, is_unreadable: error.is_media_error() }))

@@ -54,7 +54,7 @@ impl Recovery<'_> {
         let (source, records) = (head.location, self.records);
         if let Some(row) = find_row(&self.index.connection, source.alias)?.filter(|row| row.is_whole()) {
             let is_same = row.id_prefix == head.envelope.id().to_prefix();
-            return Ok(is_same && !row.is_packed() && row.verify_record(records).is_ok());
+            return Ok(is_same && !row.is_packed() && row.verify_on_disk(records).is_ok());
         }
         // A tombstone would keep the record from being adopted. The holes of all are punched.
         records.segments.sync_changes()?;

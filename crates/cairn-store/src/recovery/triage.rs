@@ -174,7 +174,7 @@ impl<'a> Triage<'a> {
             let offset = index * CHUNK_BYTES;
             let address = head.location.get_payload_address(offset);
             let mut chunk = vec![0; CHUNK_BYTES.min(size_bytes - offset) as usize];
-            if !self.records.segments.read_readable_sectors(address, &mut chunk)?.is_empty() {
+            if !self.records.reader.read_readable_sectors(address, &mut chunk)?.is_empty() {
                 states.has_unreadable = true;
             } else if head.hashes.verify_chunk(&chunk, offset, size_bytes) {
                 states.intact.insert(index);
@@ -235,7 +235,7 @@ impl<'a> Triage<'a> {
         let mut found = HeadlessBytes::default();
         while let Some(start) = self.records.find_aligned_data(addresses.clone())? {
             let mut block = vec![0; READ_BLOCK_BYTES.min(addresses.end - start) as usize];
-            let is_readable = self.records.segments.read_readable_sectors(start, &mut block)?.is_empty();
+            let is_readable = self.records.reader.read_readable_sectors(start, &mut block)?.is_empty();
             addresses.start = start + block.len() as u64;
             found.data_end = addresses.start;
             if !is_readable || !is_zero(&block) {

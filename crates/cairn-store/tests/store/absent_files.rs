@@ -122,9 +122,10 @@ fn one_wrong_read_frees_no_copy_when_the_quarantine_is_full() {
     }));
     let store = disk.open_store();
     sender.send(()).unwrap();
-    check_sample(&store, &create_sample(0)).unwrap_err();
+    check_samples(&store, 0..1);
     store.retry_retained_records().unwrap();
     check_samples(&store, 0..1);
+    assert_eq!(disk.notices.try_iter().count(), 0);
 }
 
 /// Returns the number of whole records, and of reports of damage.
