@@ -103,18 +103,17 @@ impl State {
         self.bulk_messages.push_back(message);
     }
 
-    /// Moves `max_bytes` of bulk messages to the control stream, or more if the last one cannot be divided.
-    fn frame_bulk(&mut self, mut max_bytes: usize, may_fragment: bool, burst: &mut Burst) {
+    /// Moves `max_bytes` of bulk messages to the control stream.
+    fn frame_bulk(&mut self, mut max_bytes: usize, burst: &mut Burst) {
         while max_bytes > FRAME_PREFIX_BYTES
             && let Some(mut message) = self.bulk_messages.pop_front()
         {
-            let length = if may_fragment { max_bytes - FRAME_PREFIX_BYTES } else { usize::MAX };
-            let content = message.unsent.split_to(length.min(message.unsent.len()));
-            max_bytes = max_bytes.saturating_sub(FRAME_PREFIX_BYTES + content.len());
+            let content = message.unsent.split_to((max_bytes - FRAME_PREFIX_BYTES).min(message.unsent.len()));
+            max_bytes -= FRAME_PREFIX_BYTES + content.len();
             self.bulk_bytes -= content.len();
             if message.unsent.is_empty() {
                 self.bulk_bytes -= FRAME_PREFIX_BYTES;
-                self.control.push_frame(content, if may_fragment { LAST_FRAGMENT_FLAG } else { 0 });
+                self.control.push_frame(content, LAST_FRAGMENT_FLAG);
                 burst.completes_headers |= message.has_headers;
                 if message.is_first_demand {
                     self.has_first_demand = false;
@@ -224,16 +223,15 @@ impl Outbox {
         burst
     }
 
-    /// Removes up to `max_bytes`, divided between the lanes by [`LaneBytes::divide_bytes`]. Unless `may_fragment`, a
-    /// bulk message that has begun continues as if it were urgent.
-    pub fn pop_burst(&self, max_bytes: usize, may_fragment: bool) -> Burst {
+    /// Removes up to `max_bytes`, divided between the lanes by [`LaneBytes::divide_bytes`].
+    pub fn pop_burst(&self, max_bytes: usize) -> Burst {
         let (state, mut burst) = (&mut *self.state.lock(), Burst::default());
         let payload_bytes =
             if state.has_first_demand { state.first_transfer_bytes.unwrap_or(0) } else { state.payload.byte_count };
         let [urgent, bulk, payload] =
             [state.control.byte_count, state.bulk_bytes, payload_bytes].map(|bytes| bytes as f64);
         let allowed = LaneBytes { urgent, bulk, payload }.divide_bytes(max_bytes as f64);
-        state.frame_bulk(allowed.bulk as usize, may_fragment, &mut burst);
+        state.frame_bulk(allowed.bulk as usize, &mut burst);
         burst.byte_count = state.control.pop(max_bytes, &mut burst.control);
         let popped_bytes = state.payload.pop(payload_bytes.min(max_bytes - burst.byte_count), &mut burst.payload);
         burst.byte_count += popped_bytes;
@@ -250,8 +248,8 @@ mod tests {
     use super::*;
 
     /// Returns the control bytes, the payload bytes and `completes_headers` of a burst of 16 bytes.
-    fn pop_streams(outbox: &Outbox, may_fragment: bool) -> (Vec<u8>, String, bool) {
-        let burst = outbox.pop_burst(16, may_fragment);
+    fn pop_streams(outbox: &Outbox) -> (Vec<u8>, String, bool) {
+        let burst = outbox.pop_burst(16);
         (burst.control.concat(), String::from_utf8(burst.payload.concat()).unwrap(), burst.completes_headers)
     }
 
@@ -260,10 +258,10 @@ mod tests {
         let outbox = Outbox::new(0);
         outbox.push_headers("ABCDEFGH".into());
         outbox.push_payload(["0123456789abcdefgh".into()]);
-        assert_eq!(pop_streams(&outbox, true), (b"\x80\0\0\x04ABCD".into(), "01234567".into(), false));
+        assert_eq!(pop_streams(&outbox), (b"\x80\0\0\x04ABCD".into(), "01234567".into(), false));
         outbox.push_message("UU".into(), false).unwrap();
-        assert_eq!(pop_streams(&outbox, true), (b"\0\0\0\x02UU\x80\0\0\x01E".into(), "89abc".into(), false));
-        assert_eq!(pop_streams(&outbox, true), (b"\x40\0\0\x03FGH".into(), "defgh".into(), true));
+        assert_eq!(pop_streams(&outbox), (b"\0\0\0\x02UU\x80\0\0\x01E".into(), "89abc".into(), false));
+        assert_eq!(pop_streams(&outbox), (b"\x40\0\0\x03FGH".into(), "defgh".into(), true));
         assert!(outbox.is_empty());
     }
 
@@ -276,18 +274,9 @@ mod tests {
         outbox.push_message(vec![0; 40].into(), true).unwrap();
         outbox.push_payload(["FF".into(), "0123456789abcdefgh".into()]);
         for (expected, precedes_first_offer) in [("FF0", false), ("", false), ("", true), ("12345678", false)] {
-            let burst = outbox.pop_burst(16, true);
+            let burst = outbox.pop_burst(16);
             assert_eq!((burst.payload.concat(), burst.precedes_first_offer), (expected.into(), precedes_first_offer));
         }
-    }
-
-    #[test]
-    fn previous_release_gets_whole_messages() {
-        let outbox = Outbox::new(0);
-        outbox.push_headers("ABCDEFGHIJKLMN".into());
-        outbox.push_payload(["0123".into()]);
-        assert_eq!(pop_streams(&outbox, false), (b"\0\0\0\x0eABCDEFGHIJKL".into(), "".into(), true));
-        assert_eq!(pop_streams(&outbox, false), (b"MN".into(), "0123".into(), false));
     }
 
     #[test]

@@ -13,7 +13,6 @@ use super::congestion::RateController;
 use super::outbox::Burst;
 use super::pacer::Pacer;
 use super::profile::{LinkProfile, TIMER_RESOLUTION};
-use super::tls::accepts_fragments;
 use super::{CHUNK_FOLLOWS, Link, TRANSFER_ABORTED};
 use crate::handle::NodeHandle;
 
@@ -22,7 +21,6 @@ const MAX_READ_AHEAD_BYTES: usize = 2 << 20;
 pub async fn write_bursts(link: &Arc<Link>, handle: &NodeHandle) -> Result<Infallible> {
     let Link { connection, outbox, .. } = &**link;
     let mut profile = link.get_profile();
-    let may_fragment = accepts_fragments(connection);
     let (mut control, mut payload) = (connection.open_uni().await?, connection.open_uni().await?);
     control.set_priority(1)?;
     let controller = RateController::restart_for(connection, profile);
@@ -45,7 +43,7 @@ pub async fn write_bursts(link: &Arc<Link>, handle: &NodeHandle) -> Result<Infal
         let is_due = delay < TIMER_RESOLUTION && !pacer.is_stalled();
         let free_bytes = controller.get_free_bytes(now, pacer.get_unsent_bytes());
         let mut burst = if is_due && free_bytes > 0 {
-            outbox.pop_burst(pacer.get_burst_bytes().min(free_bytes), may_fragment)
+            outbox.pop_burst(pacer.get_burst_bytes().min(free_bytes))
         } else if is_due || pacer.is_control_overdue(now) {
             outbox.pop_urgent_burst(pacer.get_burst_bytes())
         } else {

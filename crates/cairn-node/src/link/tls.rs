@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use cairn_model::fleet::NodeId;
-use quinn::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
+use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::rustls::client::Resumption;
 use quinn::rustls::crypto::CryptoProvider;
 use quinn::rustls::crypto::ring::kx_group::X25519;
@@ -17,10 +17,8 @@ use ring::hmac;
 
 use crate::fleet::{Credentials, Keyring};
 
-/// The first version in which a bulk message may be sent in fragments.
-const FRAGMENTING_VERSION: &[u8] = b"cairn/2";
-/// The versions of the link protocol, most preferred first. A handshake without a common one fails.
-const PROTOCOL_VERSIONS: [&[u8]; 2] = [FRAGMENTING_VERSION, b"cairn/1"];
+/// The ALPN name of the link protocol. A handshake with a peer that does not offer it fails.
+const PROTOCOL_VERSION: &[u8] = b"cairn/2";
 
 /// Checks certificates at 2030-01-01, so that no clock can fail a handshake. The manifest revokes certificates.
 #[derive(Debug)]
@@ -57,7 +55,7 @@ impl TlsConfigs {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(vec![certificate.clone()], private_key.clone_key())?;
-        client.alpn_protocols = PROTOCOL_VERSIONS.map(Vec::from).into();
+        client.alpn_protocols = vec![PROTOCOL_VERSION.into()];
         client.resumption = Resumption::disabled();
 
         let mut server = rustls::ServerConfig::builder_with_details(provider.clone(), Arc::new(FixedTime))
@@ -85,10 +83,4 @@ pub fn get_peer_certificate(connection: &quinn::Connection) -> Result<Certificat
     let chain =
         connection.peer_identity().and_then(|identity| identity.downcast::<Vec<CertificateDer<'static>>>().ok());
     chain.and_then(|chain| chain.into_iter().next()).context("the peer presented no certificate")
-}
-
-/// Returns whether the peer of an established `connection` reassembles fragments. Release 0.2.0 does not.
-pub fn accepts_fragments(connection: &quinn::Connection) -> bool {
-    let handshake = connection.handshake_data().and_then(|data| data.downcast::<HandshakeData>().ok());
-    handshake.is_some_and(|handshake| handshake.protocol.as_deref() == Some(FRAGMENTING_VERSION))
 }

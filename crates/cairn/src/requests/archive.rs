@@ -43,8 +43,7 @@ fn get_archive(status: &Status) -> Result<&Archive> {
 }
 
 async fn verify_archive(client: &Client) -> Result<()> {
-    let initial_status = client.get_status().await?;
-    let initial_count = get_archive(&initial_status)?.damaged_object_count;
+    let initial_count = get_archive(&client.get_status().await?)?.damaged_object_count;
     client.verify_archive().await?;
     let bar = ProgressBar::new_spinner();
     loop {
@@ -62,12 +61,6 @@ async fn verify_archive(client: &Client) -> Result<()> {
                 damaged_count == 0,
                 "{damaged_count} pack(s) or index(es) were missing or damaged; the station replaces them from its disk \
                  or its peers"
-            );
-            // A station of release 0.3.0 reports only this count.
-            let removed_count = status.removals.quarantined.saturating_sub(initial_status.removals.quarantined);
-            ensure!(
-                removed_count == 0,
-                "{removed_count} payload(s) were damaged; the station fetches them from its peers"
             );
             // A read or the scrub may have found the damage earlier, and removed its pack from the index.
             ensure!(
