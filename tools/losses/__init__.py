@@ -1,0 +1,1 @@
+"""Tools that explain lost observations."""

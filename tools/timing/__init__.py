@@ -1,0 +1,1 @@
+"""Tools that show where the time of a run goes."""
