@@ -34,6 +34,8 @@ int main() {
 def build_answer(case: dict[str, Any]) -> dict[str, Any]:
     answer: dict[str, Any] = copy.deepcopy(DOCUMENT["answer"]) | case.get("answer", {})
     answer["coverage"]["thaw_hole"] |= case.get("thaw_hole", {})
+    if "pending" in case:
+        answer["pending"] = [DOCUMENT["feature"] | {"properties": DOCUMENT["feature"]["properties"] | case["pending"]}]
     return answer
 
 

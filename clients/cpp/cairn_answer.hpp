@@ -39,6 +39,27 @@ inline double parse_time_s(const std::string& text) {
     return static_cast<double>(timegm(&utc));
 }
 
+// Returns the headers that a map should show: those of both lists, except the ones that a correction has replaced. Each
+// gets the member `is_pending`. A correction that is dated in the future replaces nothing. An entry with
+// `has_unknown_corrections` stays, because it may be a hazard, and is a shortfall.
+inline std::vector<nlohmann::json> list_current_headers(const nlohmann::json& answer) {
+    std::vector<nlohmann::json> headers;
+    std::set<nlohmann::json> future_ids;
+    for (const std::string list : {"features", "pending"}) {
+        for (const nlohmann::json& feature : answer.at(list)) {
+            nlohmann::json& header = headers.emplace_back(feature.at("properties"));
+            header["is_pending"] = list == "pending";
+            if (header.value("captured_in_future", false)) future_ids.insert(header.at("id"));
+        }
+    }
+    const auto is_replaced = [&](const nlohmann::json& header) {
+        const nlohmann::json ids = header.value("superseded_by", nlohmann::json::array());
+        return std::any_of(ids.begin(), ids.end(), [&](const nlohmann::json& id) { return future_ids.count(id) == 0; });
+    };
+    headers.erase(std::remove_if(headers.begin(), headers.end(), is_replaced), headers.end());
+    return headers;
+}
+
 // Returns nothing if `answer` was fresh and complete enough at its `answered_at`.
 inline std::vector<Shortfall> list_shortfalls(const nlohmann::json& answer, const AnswerLimits& limits) {
     // A claim that is dated further in the future shows that a clock is wrong, so its age is unknown.
@@ -66,6 +87,13 @@ inline std::vector<Shortfall> list_shortfalls(const nlohmann::json& answer, cons
         if (!(age_s <= limits.max_age_s)) shortfalls.push_back({"stale", kind});
         if (coverage[kind].at("lacks_history") && !has_enough_history) shortfalls.push_back({"lacks_history", kind});
     }
+    std::set<std::string> uncertain_kinds;
+    for (const nlohmann::json& header : list_current_headers(answer)) {
+        if (header.value("has_unknown_corrections", false)) uncertain_kinds.insert(header.at("kind").get<std::string>());
+    }
+    for (const std::string& kind : kinds) {
+        if (uncertain_kinds.count(kind) > 0) shortfalls.push_back({"unknown_corrections", kind});
+    }
     for (const auto& [kind, min_share] : limits.min_covered_share) {
         const double share = coverage.contains(kind) ? coverage[kind].at("covered_share").get<double>() : 0;
         if (!(share >= min_share)) shortfalls.push_back({"low_coverage", kind});
@@ -75,26 +103,6 @@ inline std::vector<Shortfall> list_shortfalls(const nlohmann::json& answer, cons
         shortfalls.push_back({"low_recall"});
     }
     return shortfalls;
-}
-
-// Returns the headers that a map should show: those of both lists, except the ones that a correction has replaced. Each
-// gets the member `is_pending`. A correction that is dated in the future replaces nothing.
-inline std::vector<nlohmann::json> list_current_headers(const nlohmann::json& answer) {
-    std::vector<nlohmann::json> headers;
-    std::set<nlohmann::json> future_ids;
-    for (const std::string list : {"features", "pending"}) {
-        for (const nlohmann::json& feature : answer.at(list)) {
-            nlohmann::json& header = headers.emplace_back(feature.at("properties"));
-            header["is_pending"] = list == "pending";
-            if (header.value("captured_in_future", false)) future_ids.insert(header.at("id"));
-        }
-    }
-    const auto is_replaced = [&](const nlohmann::json& header) {
-        const nlohmann::json ids = header.value("superseded_by", nlohmann::json::array());
-        return std::any_of(ids.begin(), ids.end(), [&](const nlohmann::json& id) { return future_ids.count(id) == 0; });
-    };
-    headers.erase(std::remove_if(headers.begin(), headers.end(), is_replaced), headers.end());
-    return headers;
 }
 
 }  // namespace cairn

@@ -49,6 +49,7 @@ pub enum ShortfallReason {
     WrongClock,
     Stale,
     LacksHistory,
+    UnknownCorrections,
     LowCoverage,
     LowRecall,
 }
@@ -105,7 +106,14 @@ impl Answer {
             let detail = "the query has no distinct kind, so it says nothing about hazards";
             shortfalls.add(ShortfallReason::Unverified, None, detail);
         }
-        kinds.into_iter().for_each(|kind| self.check_headers(kind, limits, &mut shortfalls));
+        kinds.iter().for_each(|kind| self.check_headers(kind, limits, &mut shortfalls));
+        let uncertain: Vec<_> = self.iter_current().filter(|entry| entry.has_unknown_corrections).collect();
+        for kind in kinds {
+            if let Some(entry) = uncertain.iter().find(|entry| entry.header.kind == *kind) {
+                let detail = format!("{kind} {} may have a correction that the node has forgotten", entry.header.id);
+                shortfalls.add(ShortfallReason::UnknownCorrections, Some(kind), detail);
+            }
+        }
         for (kind, min_share) in &limits.min_covered_share {
             let share = self.coverage.get(kind).map_or(0.0, |coverage| coverage.covered_share);
             if !is_at_least(share, *min_share) {
@@ -166,6 +174,11 @@ mod tests {
             let mut answer = document["answer"].clone();
             replace_members(&mut answer, &case["answer"]);
             replace_members(&mut answer["coverage"]["thaw_hole"], &case["thaw_hole"]);
+            if case["pending"].is_object() {
+                let mut feature = document["feature"].clone();
+                replace_members(&mut feature["properties"], &case["pending"]);
+                answer["pending"] = json!([feature]);
+            }
             let limits = &case["limits"];
             let limits = AnswerLimits {
                 max_age: Duration::from_secs(10_800),

@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 pub use self::missing::MissingPayload;
 pub use self::unknown::UploadGap;
 use crate::Timestamp;
+use crate::alias::StreamId;
 use crate::clock::is_in_future;
 use crate::fleet::{Fleet, NodeId};
 use crate::grid::{CellMask, Coverage, Region, TILE_CELL_COUNT, Tile};
@@ -80,7 +81,7 @@ pub struct KindAmounts {
 
 /// The fields that an item and a summary share.
 struct Capture<'a> {
-    source: NodeId,
+    stream: StreamId,
     id_prefix: Option<u64>,
     kind: KindId,
     captured_at: Timestamp,
@@ -164,8 +165,15 @@ impl<'a> KnownCoverage<'a> {
                     .or_default()
                     .push(id_prefix..=id_prefix);
             }
-            let capture =
-                Capture { source, id_prefix: Some(id_prefix), kind, captured_at, importance, size_bytes, cells };
+            let capture = Capture {
+                stream: item.alias.stream,
+                id_prefix: Some(id_prefix),
+                kind,
+                captured_at,
+                importance,
+                size_bytes,
+                cells,
+            };
             self.add_capture(&capture, is_on_board);
         }
     }
@@ -189,7 +197,8 @@ impl<'a> KnownCoverage<'a> {
             let (source, ids, id_prefix) =
                 (summary.alias.stream.source(), summary.get_id_prefixes(), summary.get_id_prefix());
             self.scan_ids.entry(get_scan_key(source, captured_at, *ids.start())).or_default().push(ids);
-            self.add_capture(&Capture { source, id_prefix, kind, captured_at, importance, size_bytes, cells }, false);
+            let stream = summary.alias.stream;
+            self.add_capture(&Capture { stream, id_prefix, kind, captured_at, importance, size_bytes, cells }, false);
         }
     }
 
@@ -200,9 +209,14 @@ impl<'a> KnownCoverage<'a> {
             amount.observation_count += 1;
             amount.size_bytes += u64::from(capture.size_bytes);
         }
-        if !kind.is_distinct && capture.id_prefix.is_some_and(|prefix| self.superseded_ids.contains(&prefix)) {
+        let is_superseded =
+            !kind.is_distinct && capture.id_prefix.is_some_and(|prefix| self.superseded_ids.contains(&prefix));
+        // An unconfirmed observation on board would conceal that another robot's is missing.
+        if is_superseded || self.fleet.retractions.is_unconfirmed(capture.id_prefix.unwrap_or_default(), capture.stream)
+        {
             return;
         }
+        let is_own = capture.stream.source() == self.node;
         let age_s = if is_in_future(capture.captured_at, self.now) {
             FUTURE_AGE_HALF_LIVES * kind.half_life_s
         } else {
@@ -213,7 +227,7 @@ impl<'a> KnownCoverage<'a> {
         if let Some(missing) = self.missing.as_mut().filter(|_| !is_on_board) {
             missing.push(MissingPayload::new(capture, value));
         }
-        let is_recent = capture.source != self.node && self.upload_gap.is_recent(1000.0 * age_s.max(0.0));
+        let is_recent = !is_own && self.upload_gap.is_recent(1000.0 * age_s.max(0.0));
         if is_recent && self.newest_age_ms.is_none_or(|age_ms| 1000.0 * age_s < age_ms) {
             self.newest_age_ms = Some(1000.0 * age_s);
         }
@@ -221,7 +235,7 @@ impl<'a> KnownCoverage<'a> {
         let added = BestValues {
             known: value,
             on_board: select_value(is_on_board),
-            own: select_value(capture.source == self.node),
+            own: select_value(is_own),
             earlier: select_value(!is_recent),
         };
         let mut covers_region = false;
@@ -292,7 +306,8 @@ pub fn estimate_recall(amounts: &[KindAmounts], has_claims: bool) -> Option<f64>
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::alias::{Alias, StreamId};
+    use crate::alias::Alias;
+    use crate::fleet::UnconfirmedSource;
     use crate::grid::{Position, Resolution, compute_coverage};
     use crate::header_codec::tests::{create_fleet, remove_id_suffix};
     use crate::plan::{Contact, ContactPlan};
@@ -336,6 +351,24 @@ mod tests {
             [true, false].map(|has_claims| estimate_recall(&compute_amounts(&fleet), has_claims)),
             [Some(1.0), None]
         );
+    }
+
+    #[test]
+    fn an_unconfirmed_scan_on_board_does_not_raise_the_recall() {
+        let mut fleet = create_fleet();
+        fleet.model.kinds[0].is_distinct = false;
+        let [held, missing] = [create_item(1, 0.0, 1.0), create_item(2, 0.0, 0.5)];
+        let region: Region = held.cells.iter().collect();
+        let estimate = |fleet: &Fleet| {
+            let mut known = KnownCoverage::new(&region, fleet, NodeId(0), 0, UploadGap::default());
+            known.add_item(&held, true);
+            known.add_summary(&Summary::from_item(&missing).unwrap(), None);
+            estimate_recall(&known.compute_amounts(), true)
+        };
+        assert_eq!(estimate(&fleet), Some(1.0));
+        let source = UnconfirmedSource { node: NodeId(1), contested_name: None, confirmed_id_prefixes: [].into() };
+        fleet.retractions.unconfirmed_sources.push(source);
+        assert_eq!(estimate(&fleet), Some(0.0));
     }
 
     #[test]

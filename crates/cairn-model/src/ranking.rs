@@ -7,6 +7,9 @@
 //! Value decides the order. It decides membership only for kinds that are not distinct: without limits, every item of a
 //! distinct kind is listed, unless a listed item supersedes it. An item of another kind is left out only if more valuable
 //! ones cover all its slots, and also all of the queried ground that its footprint covers.
+//!
+//! A revoked robot's [unconfirmed](crate::fleet::Retractions::is_unconfirmed) items follow the others, without value, and
+//! change neither their membership nor their order.
 
 mod candidates;
 mod corrections;
@@ -129,7 +132,7 @@ pub fn rank_items(
     rank_candidates(candidates, &[])
 }
 
-/// `corrections` are those of unretracted successors that name one of the candidates.
+/// `corrections` are those in force that name one of the candidates.
 pub fn rank_candidates(candidates: Candidates, corrections: &[Correction]) -> Ranking {
     let members = Members::new(candidates, corrections);
     Ranking { coverage: members.compute_coverage(), ..members.rank_items() }
@@ -191,7 +194,9 @@ impl<'a> Members<'a> {
         let mut builder = RankingBuilder {
             candidates,
             ranking: Ranking { items: Vec::with_capacity(candidates.entries.len().min(limit)), ..Ranking::default() },
-            quotas: (!do_required_fit).then(|| SourceQuotas::new(candidates.query, candidates.iter_required())),
+            quotas: (!do_required_fit).then(|| {
+                SourceQuotas::new(candidates.query, candidates.iter_required().filter(|entry| !entry.is_unconfirmed))
+            }),
             size_bytes: 0,
             is_listed: vec![false; candidates.count_indexes()],
             replacements: Replacements::new(corrections),
@@ -209,6 +214,11 @@ impl<'a> Members<'a> {
     }
 }
 
+/// Sorts by descending value, with the unconfirmed candidates last.
+fn sort_by_rank(candidates: &mut [Valued]) {
+    candidates.sort_unstable_by_key(|valued| (valued.1.is_unconfirmed, Reverse(*valued)));
+}
+
 struct RankingBuilder<'a> {
     candidates: &'a Candidates<'a>,
     ranking: Ranking,
@@ -223,8 +233,10 @@ struct RankingBuilder<'a> {
 impl RankingBuilder<'_> {
     fn append_greedily(&mut self, is_competitor: impl Fn(Membership) -> bool) {
         let candidates = self.candidates;
-        let competitors =
-            candidates.entries.iter().filter(|entry| is_competitor(entry.membership) && entry.cell_value > 0.0);
+        let competitors = candidates
+            .entries
+            .iter()
+            .filter(|entry| is_competitor(entry.membership) && entry.cell_value > 0.0 && !entry.is_unconfirmed);
         let mut slot_values =
             SlotValues::new(candidates.count_words(), competitors.clone().map(|entry| candidates.get_words(entry)));
         let mut own_values = Vec::with_capacity(candidates.entries.len());
@@ -264,7 +276,7 @@ impl RankingBuilder<'_> {
             let is_selected = |entry: &&Candidate| entry.membership == membership && !is_listed[entry.index as usize];
             let mut unlisted: Vec<_> =
                 candidates.entries.iter().filter(is_selected).map(Candidate::with_own_value).collect();
-            unlisted.sort_unstable_by(|left, right| right.cmp(left));
+            sort_by_rank(&mut unlisted);
             unlisted.into_iter().map(|Valued(_, candidate)| candidate)
         };
         for membership in [Membership::Required].into_iter().chain(lists_all.then_some(Membership::Redundant)) {
@@ -288,13 +300,17 @@ impl RankingBuilder<'_> {
             .filter(|entry| query.selection == Selection::All || !self.replacements.is_replaced(entry.id_prefix))
             .map(Candidate::with_own_value)
             .collect();
-        pending.sort_unstable_by(|left, right| right.cmp(left));
+        sort_by_rank(&mut pending);
         let limit = query.limit.unwrap_or(usize::MAX);
         self.ranking.is_truncated |= pending.len() > limit;
-        let to_ranked = |Valued(value, candidate)| RankedItem { index: candidate.index as usize, value };
+        let to_ranked = |Valued(value, candidate)| RankedItem {
+            index: candidate.index as usize,
+            value: if candidate.is_unconfirmed { 0.0 } else { value },
+        };
         if pending.len() > limit {
             let limits = Query { limit: query.limit, ..Query::default() };
-            let mut quotas = SourceQuotas::new(&limits, pending.iter().map(|Valued(_, candidate)| *candidate));
+            let required = pending.iter().map(|Valued(_, candidate)| *candidate);
+            let mut quotas = SourceQuotas::new(&limits, required.filter(|candidate| !candidate.is_unconfirmed));
             pending.retain(|Valued(_, candidate)| quotas.try_take(candidate));
         }
         self.ranking.pending = pending.into_iter().take(limit).map(to_ranked).collect();

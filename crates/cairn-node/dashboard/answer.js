@@ -209,6 +209,7 @@ export class AnswerPanel {
     const notes = [
       ...(observation.captured_in_future ? [createWarning("Dated in the future, so it replaces nothing yet")] : []),
       ...this.#createLinks("Superseded by", "warning", observation.superseded_by),
+      ...(observation.has_unknown_corrections ? [createWarning("May have unknown corrections")] : []),
       ...this.#createLinks("Corrects", "correction", observation.supersedes),
       ...(Object.keys(properties).length > 0 ? [createElement("p", {}, ...formatProperties(properties))] : []),
       ...(isSelected

@@ -113,7 +113,7 @@ pub struct AreaScan {
     /// The accepted items, in that order.
     pub rows: Vec<ScannedRow>,
     pub headers: HeaderArena,
-    /// The corrections of the accepted items by unretracted successors anywhere, sorted.
+    /// The corrections of the accepted items that are in force, wherever their successors lie, sorted.
     pub corrections: Vec<StoredCorrection>,
     pub completeness: CompletenessMarks,
     /// Whatever arrives after the scan has a higher number.
@@ -350,7 +350,7 @@ impl Store {
         self.read_index(read_last_arrival)
     }
 
-    /// Returns the corrections of `ids` by unretracted payloads and headers that are held here, sorted.
+    /// Returns the corrections of `ids` that the manifest leaves in force, sorted.
     pub fn find_corrections(&self, ids: impl IntoIterator<Item = ObservationId>) -> Result<Vec<StoredCorrection>> {
         self.find_corrections_by_prefix(ids.into_iter().map(ObservationId::to_prefix))
     }

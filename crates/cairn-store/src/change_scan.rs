@@ -1,6 +1,6 @@
 //! The reads behind a watch: the observations whose entries in an answer may have changed since a cursor.
 //!
-//! The scan starts from what has arrived, was deleted, retracted or restored, or is no longer dated in the future.
+//! The scan starts from what has arrived, was deleted, retracted, confirmed or restored, or is no longer dated in the future.
 //! It adds the observations that decide whether those are listed, or depend on them: chains of corrections, and
 //! overlapping scans. Ranking the result as it was at the cursor and as it is now gives every change of the whole answer,
 //! without reading the area's history.
@@ -72,6 +72,8 @@ pub struct ChangeRequest<'a> {
     pub earlier_deleted_payloads: &'a AliasSet,
     /// The node's time at `cursor`, and now.
     pub times: [Timestamp; 2],
+    /// Every matching observation is a candidate.
+    pub includes_unchanged: bool,
 }
 
 /// A matching observation, with what the store held of it at the cursor and holds now.
@@ -120,8 +122,8 @@ struct ChangeScanner<'a> {
     /// By id prefix, until that id is loaded.
     deleted_rows: FxHashMap<u64, Vec<StoredRow>>,
     loaded_ids: FxHashSet<u64>,
-    /// The corrections at the cursor whose successors have since been deleted.
-    deleted_corrections: Vec<StoredCorrection>,
+    /// The successors at the cursor that have since been deleted.
+    deleted_successors: Vec<Successor>,
     scan: AreaScan,
     candidates: Vec<ChangeCandidate>,
 }
@@ -194,13 +196,13 @@ impl ChangeScanner<'_> {
             let (holding, arrival, envelope) = match removal {
                 Removal::Observation { holding, arrival, envelope } => (holding, arrival, envelope),
                 Removal::Successor { arrival, successor } => {
-                    self.add_deleted_successor(arrival, &successor);
+                    self.add_deleted_successor(arrival, successor);
                     continue;
                 }
             };
             let Ok(envelope) = Envelope::parse(envelope) else { continue };
             if let Some(successor) = Successor::new(&envelope) {
-                self.add_deleted_successor(arrival, &successor);
+                self.add_deleted_successor(arrival, successor);
             }
             let (id_prefix, metadata) = (envelope.id().to_prefix(), &envelope.header().metadata);
             let reach_m = metadata.get_footprint().radius_m + get_search_margin_m(area.resolution());
@@ -211,25 +213,27 @@ impl ChangeScanner<'_> {
                 self.deleted_rows.entry(id_prefix).or_default().push(row);
             }
         }
-        ids.extend(self.deleted_corrections.iter().map(|correction| correction.predecessor_prefix));
+        ids.extend(self.deleted_successors.iter().flat_map(Successor::iter_predecessors));
         ids
     }
 
-    fn add_deleted_successor(&mut self, arrival: i64, successor: &Successor) {
+    fn add_deleted_successor(&mut self, arrival: i64, successor: Successor) {
         if arrival <= self.cursor {
-            self.deleted_corrections.extend(successor.list_corrections(self.get_earlier_retractions()));
+            self.deleted_successors.push(successor);
         }
     }
 
-    /// Returns the ids near the area that have been retracted or restored, or whose successors have.
+    /// Returns the ids near the area that have been retracted, confirmed or restored, or whose successors have.
     fn list_retraction_changes(&self, earlier: &Retractions) -> Result<Vec<u64>> {
         let both_retractions = [earlier, &self.request.fleet.retractions];
         let mut area_ids = Vec::new();
         let mut changed_ids = Vec::new();
         self.visit_area_rows(ALL_TIMES, 0, |row| {
             area_ids.push(row.id_prefix());
-            let [was_retracted, is_retracted] = both_retractions.map(|retractions| row.is_retracted(retractions));
-            changed_ids.extend((was_retracted != is_retracted).then_some(row.id_prefix()));
+            let [earlier_state, state] = both_retractions.map(|retractions| {
+                (row.is_retracted(retractions), retractions.is_unconfirmed(row.id_prefix(), row.alias().stream))
+            });
+            changed_ids.extend((earlier_state != state).then_some(row.id_prefix()));
         })?;
         let [earlier, present] = both_retractions.map(|retractions| {
             find_corrections(self.snapshot, area_ids.iter().copied(), retractions).map(BTreeSet::from_iter)
@@ -330,7 +334,7 @@ impl ChangeScanner<'_> {
                 }
             }
             let corrections = find_corrections(self.snapshot, added_ids, &Retractions::default())?;
-            ids.extend(corrections.iter().map(|correction| correction.successor.to_prefix()));
+            ids.extend(corrections.iter().filter_map(|correction| Some(correction.successor?.to_prefix())));
         }
         Ok(())
     }
@@ -375,6 +379,9 @@ impl ChangeScanner<'_> {
         if let Some(earlier) = self.request.earlier_retractions {
             ids.extend(self.list_retraction_changes(earlier)?);
         }
+        if self.request.includes_unchanged {
+            self.visit_area_rows(ALL_TIMES, 0, |row| ids.push(row.id_prefix()))?;
+        }
         if ids.len() > MAX_CHANGED_COUNT {
             return Ok(None);
         }
@@ -384,16 +391,20 @@ impl ChangeScanner<'_> {
         self.load_neighbours()?;
 
         // As in a query, a chain of corrections leads only through the observations that are held.
-        let collect_ids = |is_held: fn(&ChangeCandidate) -> bool| -> FxHashSet<_> {
-            self.candidates.iter().filter(|candidate| is_held(candidate)).map(|held| held.item.id_prefix).collect()
+        let collect_streams = |is_held: fn(&ChangeCandidate) -> bool| -> FxHashMap<_, _> {
+            let held = self.candidates.iter().filter(|candidate| is_held(candidate));
+            held.map(|ChangeCandidate { item, .. }| (item.id_prefix, item.alias.stream)).collect()
         };
-        let earlier_ids = collect_ids(|candidate| candidate.earlier_holding.is_some());
-        let ids = collect_ids(|candidate| candidate.holding.is_some());
+        let earlier_streams = collect_streams(|candidate| candidate.earlier_holding.is_some());
+        let ids = collect_streams(|candidate| candidate.holding.is_some()).into_keys();
         let (retractions, [earlier_time, now]) = (self.get_earlier_retractions(), self.request.times);
+        let (earlier_ids, find_stream) =
+            (earlier_streams.keys().copied(), |prefix| Ok(earlier_streams.get(&prefix).copied()));
         let mut earlier_corrections =
-            find_corrections_through(self.snapshot, earlier_ids.iter().copied(), retractions, self.cursor)?;
-        let deleted = self.deleted_corrections.iter();
-        earlier_corrections.extend(deleted.filter(|correction| earlier_ids.contains(&correction.predecessor_prefix)));
+            find_corrections_through(self.snapshot, earlier_ids, retractions, self.cursor, find_stream)?;
+        let deleted = self.deleted_successors.iter();
+        earlier_corrections
+            .extend(deleted.flat_map(|successor| successor.list_corrections(retractions, &earlier_streams)));
         sort_corrections(&mut earlier_corrections);
         earlier_corrections.retain(|correction| correction.is_effective(earlier_time));
         self.scan.corrections = find_corrections(self.snapshot, ids, &self.request.fleet.retractions)?;
@@ -419,7 +430,7 @@ impl Store {
                 matcher: Matcher::new(&request.watched.area),
                 deleted_rows: FxHashMap::default(),
                 loaded_ids: FxHashSet::default(),
-                deleted_corrections: Vec::new(),
+                deleted_successors: Vec::new(),
                 scan: AreaScan { last_arrival, ..AreaScan::default() },
                 candidates: Vec::new(),
             };

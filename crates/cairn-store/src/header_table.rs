@@ -229,8 +229,9 @@ impl Store {
         id_prefixes.extend(headers.iter().chain(&summaries).map(|item| item.id_prefix));
         // The undoing of an id's retraction repeats no copy, so retracted corrections are copied too.
         let no_retractions = Retractions::default();
-        for correction in self.read_index(|connection| find_corrections(connection, id_prefixes, &no_retractions))? {
-            aliases.insert_all(&self.find_aliases(correction.successor)?);
+        let corrections = self.read_index(|connection| find_corrections(connection, id_prefixes, &no_retractions))?;
+        for successor in corrections.iter().filter_map(|correction| correction.successor) {
+            aliases.insert_all(&self.find_aliases(successor)?);
         }
         let mut keys: Vec<_> = aliases.iter().map(BlockKey::from_alias).collect();
         keys.dedup();

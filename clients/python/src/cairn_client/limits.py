@@ -14,7 +14,15 @@ if TYPE_CHECKING:
 MAX_CLOCK_ERROR_S = 120
 
 Reason = Literal[
-    "truncated", "catching_up", "unverified", "wrong_clock", "stale", "lacks_history", "low_coverage", "low_recall"
+    "truncated",
+    "catching_up",
+    "unverified",
+    "wrong_clock",
+    "stale",
+    "lacks_history",
+    "unknown_corrections",
+    "low_coverage",
+    "low_recall",
 ]
 
 
@@ -59,6 +67,11 @@ def iter_shortfalls(
         yield Shortfall("unverified", None, "the query has no distinct kind, so it says nothing about hazards")
     for kind in kinds:
         yield from _check_headers(kind, answer.coverage.get(kind), answer.answered_at, max_age_s, min_history_s)
+    uncertain_ids = {entry.kind: entry.id for entry in answer.current_observations if entry.has_unknown_corrections}
+    for kind in kinds:
+        if kind in uncertain_ids:
+            detail = f"{kind} {uncertain_ids[kind]} may have a correction that the node has forgotten"
+            yield Shortfall("unknown_corrections", kind, detail)
     for kind, min_share in min_covered_share.items():
         share = answer.coverage[kind].covered_share if kind in answer.coverage else 0
         if not share >= min_share:

@@ -59,6 +59,8 @@ class Observation(Header):
     state: State
     superseded_by: list[str] = []
     """The ids of the unretracted observations, known to this node, that correct this one."""
+    has_unknown_corrections: bool = False
+    """The node has forgotten some corrections of this one, which `superseded_by` lacks."""
 
 
 class RankedHeader(Header):
@@ -68,6 +70,8 @@ class RankedHeader(Header):
     """`captured_at` is more than two minutes ahead of the node's clock, so the observation's age is unknown."""
     superseded_by: list[str] = []
     """The ids of the unretracted observations, known to this node, that correct this one."""
+    has_unknown_corrections: bool = False
+    """The node has forgotten some corrections of this one, which `superseded_by` lacks."""
     route_offset_m: float | None = None
     """For a route: the distance along it to the first point at which its buffer touches the footprint."""
     passed_at: datetime | None = None
@@ -177,7 +181,8 @@ class Answer(Matches):
     def current_observations(self) -> list[RankedHeader]:
         """What a map should show: the entries of both lists, except those that a correction has replaced.
 
-        A correction that is dated in the future replaces nothing.
+        A correction that is dated in the future replaces nothing. An entry with `has_unknown_corrections` stays,
+        because it may be a hazard, and fails `check_limits`.
         """
         headers = self.observations + self.pending_observations
         future_ids = {header.id for header in headers if header.captured_in_future}
@@ -207,7 +212,7 @@ class Answer(Matches):
         for entries, additions in [(self.features, changes.features), (self.pending, changes.pending)]:
             kept = [entry for entry in entries if not changes.reset and entry.properties.id not in void_ids]
             entries[:] = kept + additions
-        self.truncated |= changes.truncated
+        self.truncated = changes.truncated or (self.truncated and not changes.reset)
         self.cursor = changes.cursor
 
 
@@ -217,6 +222,8 @@ class Page(ObservationCollection[Header]):
     retracted_ids: set[str] = set()
     superseded_by: dict[str, list[str]] = {}
     """By the id of a feature: the unretracted observations that correct it."""
+    ids_with_unknown_corrections: set[str] = set()
+    """The features of which the node has forgotten some corrections."""
     next_cursor: str | None
     resume_cursor: str
     """Lists what arrives after this page, also when it is the last."""

@@ -147,6 +147,9 @@ pub struct Observation {
     /// The ids of the unretracted observations, known to this node, that correct this one and are not dated in the future.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub superseded_by: Vec<String>,
+    /// The node has forgotten some corrections of this observation, so it may be superseded although `superseded_by` is empty.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_unknown_corrections: bool,
 }
 
 impl<'de> Deserialize<'de> for Observation {
@@ -156,9 +159,12 @@ impl<'de> Deserialize<'de> for Observation {
             state: State,
             #[serde(default)]
             superseded_by: Vec<String>,
+            #[serde(default)]
+            has_unknown_corrections: bool,
         }
-        let (header, Members { state, superseded_by }) = deserialize_with_header(deserializer)?;
-        Ok(Self { header, state, superseded_by })
+        let (header, Members { state, superseded_by, has_unknown_corrections }) =
+            deserialize_with_header(deserializer)?;
+        Ok(Self { header, state, superseded_by, has_unknown_corrections })
     }
 }
 
@@ -217,6 +223,9 @@ pub struct Page {
     /// By the id of a feature: the unretracted observations, known to this node, that correct it.
     #[serde(default)]
     pub superseded_by: BTreeMap<String, Vec<String>>,
+    /// The features of which the node has forgotten some corrections.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub ids_with_unknown_corrections: BTreeSet<String>,
     /// Null on the last page. A page that is not the last may be short or empty.
     pub next_cursor: Option<String>,
     /// Lists what arrives after this page, also when it is the last.

@@ -144,6 +144,9 @@ pub struct RankedHeader {
     /// The ids of the unretracted observations, known to this node, that correct this one and are not dated in the future.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub superseded_by: Vec<String>,
+    /// The node has forgotten some corrections of this observation, so it may be superseded although `superseded_by` is empty.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_unknown_corrections: bool,
     /// For a `route`: the distance along it to the first point at which its buffer touches the footprint.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub route_offset_m: Option<f64>,
@@ -161,12 +164,24 @@ impl<'de> Deserialize<'de> for RankedHeader {
             captured_in_future: bool,
             #[serde(default)]
             superseded_by: Vec<String>,
+            #[serde(default)]
+            has_unknown_corrections: bool,
             route_offset_m: Option<f64>,
             passed_at: Option<Timestamp>,
         }
-        let (header, Members { value, captured_in_future, superseded_by, route_offset_m, passed_at }) =
-            deserialize_with_header(deserializer)?;
-        Ok(Self { header, value, captured_in_future, superseded_by, route_offset_m, passed_at })
+        let (
+            header,
+            Members { value, captured_in_future, superseded_by, has_unknown_corrections, route_offset_m, passed_at },
+        ) = deserialize_with_header(deserializer)?;
+        Ok(Self {
+            header,
+            value,
+            captured_in_future,
+            superseded_by,
+            has_unknown_corrections,
+            route_offset_m,
+            passed_at,
+        })
     }
 }
 
@@ -248,7 +263,8 @@ pub struct Answer {
 
 impl Answer {
     /// Returns what a map should show: the entries of both lists, except those that a correction has replaced. A
-    /// correction that is dated in the future replaces nothing.
+    /// correction that is dated in the future replaces nothing. An entry with `has_unknown_corrections` stays, because it may
+    /// be a hazard, and fails [`Self::check_limits`].
     pub fn iter_current(&self) -> impl Iterator<Item = &RankedHeader> {
         let entries = self.features.iter().chain(&self.pending).map(|feature| &feature.properties);
         let future_ids: BTreeSet<_> =
@@ -265,7 +281,7 @@ impl Answer {
         }
         self.features.extend(changes.features);
         self.pending.extend(changes.pending);
-        self.truncated |= changes.truncated;
+        self.truncated = changes.truncated || (self.truncated && !changes.reset);
         self.cursor = changes.cursor;
     }
 }

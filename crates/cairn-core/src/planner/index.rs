@@ -10,7 +10,7 @@ use std::sync::Arc;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::clock::{is_in_future, is_plausible_time};
-use cairn_model::fleet::{Fleet, Role};
+use cairn_model::fleet::{Fleet, Retractions, Role};
 use cairn_model::grid::{TILE_CELL_COUNT, Tile};
 use cairn_model::item::Item;
 use cairn_model::value::ValueModel;
@@ -80,11 +80,12 @@ impl TileCandidates {
 struct StoredScoring {
     created_at: Timestamp,
     model: ValueModel,
+    retractions: Retractions,
 }
 
 fn get_scoring(stored: &Option<StoredScoring>) -> Scoring<'_> {
     let stored = stored.as_ref().expect("an index with a tile has its scoring");
-    Scoring { created_at: stored.created_at, model: &stored.model }
+    Scoring { created_at: stored.created_at, model: &stored.model, retractions: &stored.retractions }
 }
 
 /// Changes whenever a candidate is added to a tile or removed from it.
@@ -212,7 +213,15 @@ impl TileIndex {
         let future_age_ms = (FUTURE_AGE_HALF_LIVES * kind.half_life_s * 1000.0) as i64;
         let ranked_at = future_as_of.map_or(item.captured_at, |now| now.saturating_sub(future_age_ms));
         if self.scoring.as_ref().is_none_or(|stored| stored.model.kinds.len() < fleet.model.kinds.len()) {
-            self.scoring = Some(StoredScoring { created_at: fleet.created_at, model: fleet.model.clone() });
+            // Temporary indexes are frequent, so the retracted ids, which may be thousands, are not copied.
+            let Retractions { unconfirmed_sources, stream_sources, .. } = &fleet.retractions;
+            let retractions = Retractions {
+                unconfirmed_sources: unconfirmed_sources.clone(),
+                stream_sources: stream_sources.clone(),
+                ..Retractions::default()
+            };
+            self.scoring =
+                Some(StoredScoring { created_at: fleet.created_at, model: fleet.model.clone(), retractions });
         }
         let scoring = get_scoring(&self.scoring);
         for tile in iter_tiles(item) {

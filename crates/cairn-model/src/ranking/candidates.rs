@@ -1,6 +1,7 @@
 //! The items that match a query, with the slots that they cover, and which of them belong in the answer.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -40,6 +41,8 @@ pub struct Candidate {
     pub captured_at: Timestamp,
     /// Its age is unknown, so it makes no other item redundant or superseded.
     pub is_in_future: bool,
+    /// See [`crate::fleet::Retractions::is_unconfirmed`]. It adds no value, follows the other items and covers nothing.
+    pub is_unconfirmed: bool,
     /// It is of a kind that is not distinct, and has a correction, listed or not. It then hides and covers nothing.
     is_corrected_scan: bool,
     pub kind: Option<KindId>,
@@ -238,6 +241,7 @@ impl<'a> Candidates<'a> {
             id_prefix: item.id_prefix,
             captured_at: item.captured_at,
             is_in_future,
+            is_unconfirmed: self.fleet.retractions.is_unconfirmed(item.id_prefix, item.alias.stream),
             is_corrected_scan: false,
             kind: item.kind,
             source: item.alias.stream.source(),
@@ -355,8 +359,8 @@ impl<'a> Candidates<'a> {
         (self.extents, self.entries, self.pending, self.words, self.ground.map(|ground| ground.figures))
     }
 
-    /// Visits the items of each kind that is not distinct, from the most valuable: each that covers a new slot or new
-    /// ground is the maximum there. It depends only on the calls of [`Self::add_item`].
+    /// Finds the items of kinds that are not distinct which are the most valuable in a slot or on some ground. An
+    /// unconfirmed item competes only for its own membership. It depends only on the calls of [`Self::add_item`].
     pub fn find_maxima(&self) -> Maxima {
         let can_be_maximum = |entry: &Candidate| {
             entry.kind.is_some()
@@ -364,9 +368,25 @@ impl<'a> Candidates<'a> {
                 && !entry.is_corrected_scan
                 && !self.fleet.model.is_distinct(entry.kind)
         };
-        let entries = self.entries.iter().enumerate().filter(|(_, entry)| can_be_maximum(entry));
-        let mut order = Vec::with_capacity(self.entries.len());
-        order.extend(entries.map(|(index, entry)| (entry.kind, entry.precedence, index)));
+        let (mut confirmed, mut unconfirmed) = (Vec::with_capacity(self.entries.len()), BTreeMap::<_, Vec<_>>::new());
+        for (index, entry) in self.entries.iter().enumerate().filter(|(_, entry)| can_be_maximum(entry)) {
+            let indexes =
+                if entry.is_unconfirmed { unconfirmed.entry(entry.source).or_default() } else { &mut confirmed };
+            indexes.push(index);
+        }
+        let mut maxima = self.select_maxima(&confirmed);
+        let confirmed_count = maxima.len();
+        for mut indexes in unconfirmed.into_values() {
+            indexes.extend(&maxima[..confirmed_count]);
+            maxima.extend(self.select_maxima(&indexes).into_iter().filter(|index| self.entries[*index].is_unconfirmed));
+        }
+        Maxima(maxima)
+    }
+
+    /// Visits the entries `indexes` of each kind, from the most valuable. Returns those that cover a new slot or new ground.
+    fn select_maxima(&self, indexes: &[usize]) -> Vec<usize> {
+        let build_key = |&index: &usize| (self.entries[index].kind, self.entries[index].precedence, index);
+        let mut order: Vec<_> = indexes.iter().map(build_key).collect();
         order.sort_unstable_by(|left, right| {
             let compare_entries = || self.entries[right.2].compare_precedence(&self.entries[left.2]);
             left.0.cmp(&right.0).then(right.1.total_cmp(&left.1)).then_with(compare_entries)
@@ -387,7 +407,7 @@ impl<'a> Candidates<'a> {
             }
         }
         let visible = order.into_iter().zip(footprints).filter(|(_, footprint)| footprint.is_visible);
-        Maxima(visible.map(|((_, _, index), _)| index).collect())
+        visible.map(|((_, _, index), _)| index).collect()
     }
 
     /// Call it after [`Self::assign_memberships`].
@@ -409,7 +429,7 @@ impl<'a> Candidates<'a> {
             let Some(kind) = entry.kind else { continue };
             let coverage = &mut by_kind[usize::from(kind.0)];
             coverage.item_count += 1;
-            if entry.is_corrected_scan {
+            if entry.is_corrected_scan || entry.is_unconfirmed {
                 continue;
             }
             figures_by_kind[usize::from(kind.0)].push(entry.figure_index);

@@ -6,7 +6,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Correction {
     pub predecessor: u64,
-    pub successor: u64,
+    /// `None` for forgotten corrections, which mark their predecessor and cannot replace it.
+    pub successor: Option<u64>,
 }
 
 pub struct Replacements {
@@ -19,7 +20,8 @@ impl Replacements {
     pub fn new(corrections: &[Correction]) -> Self {
         let mut unfollowed = FxHashMap::<_, Vec<_>>::default();
         for correction in corrections {
-            unfollowed.entry(correction.successor).or_default().push(correction.predecessor);
+            let Some(successor) = correction.successor else { continue };
+            unfollowed.entry(successor).or_default().push(correction.predecessor);
         }
         Self { unfollowed, replaced: FxHashSet::default() }
     }

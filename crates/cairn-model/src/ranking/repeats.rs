@@ -86,6 +86,7 @@ pub fn find_repeats(candidates: &[Candidate], extents: &[Extent]) -> Vec<(usize,
     keys.extend(
         (candidates.iter().zip(0_u32..))
             .filter(|(entry, _)| entry.gain_rule == GainRule::DISTINCT && entry.membership != Membership::Superseded)
+            .filter(|(entry, _)| !entry.is_unconfirmed)
             .map(|(entry, index)| {
                 let (size_class, row, column) = get_extent(entry).get_bucket();
                 let kind = entry.kind.map_or(0, |kind| kind.0);

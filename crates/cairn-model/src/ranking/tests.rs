@@ -5,6 +5,7 @@ use proptest::prelude::*;
 
 use super::*;
 use crate::alias::{Alias, StreamId};
+use crate::fleet::{NodeId, UnconfirmedSource};
 use crate::grid::{Cell, Position, Resolution, compute_coverage};
 use crate::value::{Kind, ValueModel};
 
@@ -138,12 +139,55 @@ fn rank_with_corrections(items: &[Item], headers: &[Item], corrections: &[(u64, 
     let get_footprint = |item: &Item| Footprint { position: item.position, radius_m: 0.0, outline: None };
     items.iter().for_each(|item| candidates.add_item(item, get_footprint(item)));
     headers.iter().for_each(|item| candidates.add_header(item, get_footprint(item)));
-    let corrections = corrections.iter().map(|&(predecessor, successor)| Correction { predecessor, successor });
+    let corrections =
+        corrections.iter().map(|&(predecessor, successor)| Correction { predecessor, successor: Some(successor) });
     rank_candidates(candidates, &corrections.collect::<Vec<_>>())
 }
 
 fn list_indexes(ranked: &[RankedItem]) -> Vec<usize> {
     ranked.iter().map(|entry| entry.index).collect()
+}
+
+/// Returns a fleet in which the nodes 1 and 2 are revoked, and the id 9 is confirmed.
+fn make_fleet_with_revocations() -> Fleet {
+    let mut fleet = make_fleet();
+    let make_source = |node| UnconfirmedSource { node, contested_name: None, confirmed_id_prefixes: [9].into() };
+    fleet.retractions.unconfirmed_sources = [NodeId(1), NodeId(2)].map(make_source).into();
+    fleet
+}
+
+fn set_source(source: u16, item: Item) -> Item {
+    Item { alias: Alias { stream: StreamId::new(NodeId(source), 1), ..item.alias }, ..item }
+}
+
+#[test]
+fn unconfirmed_scans_hide_only_their_own_robots_scans_and_cover_nothing() {
+    let mut items = vec![
+        make_item(0, 0..2, 3),
+        set_source(1, make_item(1, 0..6, 0)),
+        set_source(1, make_item(2, 2..4, 1)),
+        set_source(2, make_item(3, 2..4, 2)),
+        set_source(2, make_item(4, 0..2, 4)),
+    ];
+    let fleet = make_fleet_with_revocations();
+    assert_eq!(list_indexes(&run_query(&items, &make_fleet(), Query::default()).items), [1]);
+    let Ranking { items: ranked, coverage, .. } = run_query(&items, &fleet, Query::default());
+    assert_eq!(Vec::from_iter(ranked.iter().map(|item| (item.index, item.value))), [(0, 0.25), (1, 0.0), (3, 0.0)]);
+    assert_eq!((coverage[0].item_count, coverage[0].covered_cell_count), (3, 2));
+    items.push(set_source(1, make_item(9, 0..8, 0)));
+    assert_eq!(list_indexes(&run_query(&items, &fleet, Query::default()).items), [5]);
+}
+
+#[test]
+fn unconfirmed_hazards_take_no_share_of_a_limit_and_no_value_from_others() {
+    let make_hazard = |id, half_life_count| Item { kind: Some(KindId(1)), ..make_item(id, 0..1, half_life_count) };
+    let mut items: Vec<_> = (0..4).map(|id| make_hazard(id, 1 + i64::from(id))).collect();
+    let query = Query { limit: Some(4), ..Query::default() };
+    let expected = run_query(&items, &make_fleet(), query.clone()).items;
+    items.extend((10..20).map(|id| set_source(1, make_hazard(id, 0))));
+    let fleet = make_fleet_with_revocations();
+    assert_eq!(run_query(&items, &fleet, query).items, expected);
+    assert_eq!(run_query(&items, &fleet, Query::default()).items.len(), items.len());
 }
 
 #[test]

@@ -1,11 +1,11 @@
 //! The cursors of answers and watches: a listing's cursor, and everything outside the index that an answer depends on.
 //!
 //! Those are the time, the payloads that were being evicted, and the *rules*: the manifest's kinds, retractions and areas.
-//! A cursor names the last two by version numbers, of which the node remembers the recent ones. It also has a hash of the
-//! request's ground, kinds and selection, and its `since`.
+//! A cursor names the last two by version numbers, of which the node remembers the recent ones. It also has the request's
+//! [`RequestHash`] and its `since`.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 use std::sync::{Arc, Weak};
 
 use cairn_client::{QueryRequest, Route, Select, WatchRequest};
@@ -37,6 +37,15 @@ pub struct AnswerCursor {
     pub ranked_at: Timestamp,
     /// That of the request.
     pub since: Option<Timestamp>,
+    /// The request had other `route.times` than the present one, so the `passed_at` of every entry is outdated.
+    pub has_other_times: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct RequestHash {
+    /// Of the ground, the kinds and the selection.
+    entries: i64,
+    route_times: i64,
 }
 
 pub struct Rules {
@@ -60,23 +69,30 @@ fn hash_geometry(area: &Area) -> u64 {
     hasher.finish()
 }
 
-/// Hashes what decides the entries of a watch, except `since`, which the cursor has in full. The patterns are exhaustive, so
-/// that a new member of a request cannot be overlooked.
-pub fn hash_request(request: &WatchRequest) -> i64 {
+fn hash_value(value: impl Hash) -> i64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(value).cast_signed()
+}
+
+/// The patterns are exhaustive, so that a new member of a request cannot be overlooked. The cursor has `since` in full.
+pub fn hash_request(request: &WatchRequest) -> RequestHash {
     let WatchRequest { area, geometry, route, kinds, select, since: _, cursor: _, timeout_s: _ } = request;
-    let route = route.as_ref().map(|Route { geometry, buffer_m, times }| (geometry, buffer_m.to_bits(), times));
-    let mut hasher = DefaultHasher::new();
-    (area, geometry, route, kinds.as_ref().map(BTreeSet::from_iter), *select == Some(Select::All)).hash(&mut hasher);
-    hasher.finish().cast_signed()
+    let (route, times) =
+        route.as_ref().map(|Route { geometry, buffer_m, times }| ((geometry, buffer_m.to_bits()), times)).unzip();
+    let kinds = kinds.as_ref().map(BTreeSet::from_iter);
+    RequestHash {
+        entries: hash_value((area, geometry, route, kinds, *select == Some(Select::All))),
+        route_times: hash_value(times),
+    }
 }
 
 /// Returns the [`hash_request`] of the watch that continues the answer to `request`. A watch has no limits, so none continues
 /// an answer that they have truncated.
-pub fn hash_query(request: &QueryRequest, is_truncated: bool) -> i64 {
+pub fn hash_query(request: &QueryRequest, is_truncated: bool) -> RequestHash {
     let QueryRequest { area, geometry, route, kinds, since, select, limit, max_bytes } = request.clone();
     let hash =
         hash_request(&WatchRequest { area, geometry, route, kinds, since, select, cursor: None, timeout_s: None });
-    if is_truncated && (limit.is_some() || max_bytes.is_some()) { !hash } else { hash }
+    let lacks_entries = is_truncated && (limit.is_some() || max_bytes.is_some());
+    RequestHash { entries: if lacks_entries { !hash.entries } else { hash.entries }, ..hash }
 }
 
 impl AnswerCursor {
@@ -88,6 +104,7 @@ impl AnswerCursor {
             excluded_payloads: excluded_payloads.clone(),
             ranked_at: *ranked_at,
             since,
+            has_other_times: false,
         }
     }
 }
@@ -150,27 +167,33 @@ impl CursorHistory {
         version
     }
 
-    pub fn format_cursor(&self, store: &Store, cursor: &AnswerCursor, request_hash: i64) -> ApiResult<String> {
+    pub fn format_cursor(&self, store: &Store, cursor: &AnswerCursor, request_hash: RequestHash) -> ApiResult<String> {
         let listing_text = format_cursor(store, cursor.last_arrival)?;
         let exclusion_version = self.register_exclusion(&cursor.excluded_payloads);
         let (rules_version, ranked_at, since) =
             (cursor.rules.version, cursor.ranked_at, cursor.since.unwrap_or(NO_SINCE));
-        Ok(format!("{listing_text}_{rules_version}_{exclusion_version}_{ranked_at}_{request_hash}_{since}"))
+        let RequestHash { entries, route_times } = request_hash;
+        Ok(format!("{listing_text}_{rules_version}_{exclusion_version}_{ranked_at}_{entries}_{route_times}_{since}"))
     }
 
     /// Returns `None` for a valid cursor whose state the node no longer knows, as after a restart, and for that of a
-    /// request with another [`hash_request`].
-    pub fn resolve_cursor(&self, store: &Store, text: &str, request_hash: i64) -> ApiResult<Option<AnswerCursor>> {
+    /// request for other entries.
+    pub fn resolve_cursor(
+        &self,
+        store: &Store,
+        text: &str,
+        request_hash: RequestHash,
+    ) -> ApiResult<Option<AnswerCursor>> {
         let (listing_text, numbers) = text.split_once('_').unwrap_or((text, ""));
         let last_arrival = resolve_cursor_of_disk(store, listing_text)?;
         let is_from_this_start = format_cursor(store, last_arrival)? == listing_text;
         Ok(self.find_cursor(last_arrival, numbers, request_hash).filter(|_| is_from_this_start))
     }
 
-    fn find_cursor(&self, last_arrival: u64, numbers: &str, request_hash: i64) -> Option<AnswerCursor> {
+    fn find_cursor(&self, last_arrival: u64, numbers: &str, request_hash: RequestHash) -> Option<AnswerCursor> {
         let numbers: Vec<i64> = numbers.split('_').map(str::parse).collect::<Result<_, _>>().ok()?;
-        let [rules_version, exclusion_version, ranked_at, earlier_hash, since] = numbers.try_into().ok()?;
-        if earlier_hash != request_hash {
+        let [rules_version, exclusion_version, ranked_at, entries_hash, times_hash, since] = numbers.try_into().ok()?;
+        if entries_hash != request_hash.entries {
             return None;
         }
         let rules = self.rules.lock().iter().find(|(_, rules)| rules.version == rules_version)?.1.clone();
@@ -184,6 +207,7 @@ impl CursorHistory {
             excluded_payloads,
             ranked_at,
             since: (since != NO_SINCE).then_some(since),
+            has_other_times: times_hash != request_hash.route_times,
         })
     }
 }

@@ -58,15 +58,22 @@ pub fn get_width_m(outline: &Outline) -> Option<f64> {
     }
 }
 
-/// Returns the observations that supersede the one with `id_prefix`, among the sorted `corrections`.
-pub fn iter_successors(corrections: &[StoredCorrection], id_prefix: u64) -> impl Iterator<Item = ObservationId> {
+/// Returns each [`StoredCorrection::successor`] of the observation with `id_prefix`, among the sorted `corrections`.
+pub fn iter_successors(
+    corrections: &[StoredCorrection],
+    id_prefix: u64,
+) -> impl Iterator<Item = Option<ObservationId>> {
     let rest = &corrections[corrections.partition_point(|correction| correction.predecessor_prefix < id_prefix)..];
     let own = rest.iter().take_while(move |correction| correction.predecessor_prefix == id_prefix);
     own.map(|correction| correction.successor)
 }
 
 pub fn list_successor_ids(corrections: &[StoredCorrection], id: ObservationId) -> Vec<String> {
-    iter_successors(corrections, id.to_prefix()).map(|successor| successor.to_string()).collect()
+    iter_successors(corrections, id.to_prefix()).flatten().map(|successor| successor.to_string()).collect()
+}
+
+pub fn has_unknown_corrections(corrections: &[StoredCorrection], id: ObservationId) -> bool {
+    iter_successors(corrections, id.to_prefix()).any(|successor| successor.is_none())
 }
 
 pub fn convert_header(envelope: &Envelope) -> Header {

@@ -13,7 +13,7 @@ use cairn_store::StoredCorrection;
 use jiff::fmt::temporal::DateTimePrinter;
 use serde::Serialize;
 
-use super::convert::{convert_time, get_width_m, list_successor_ids};
+use super::convert::{convert_time, get_width_m, has_unknown_corrections, list_successor_ids};
 
 /// The text of a number. Copying all of `bytes` is faster than a call that copies `length` of them.
 struct Decimal {
@@ -177,6 +177,7 @@ pub fn append_feature(
     append_member(buffer, "value", Some(value));
     append_member(buffer, "captured_in_future", is_in_future(header.captured_at, now).then_some(true));
     append_member(buffer, "superseded_by", omit_empty(list_successor_ids(corrections, id)));
+    append_member(buffer, "has_unknown_corrections", has_unknown_corrections(corrections, id).then_some(true));
     append_member(buffer, "route_offset_m", route_point.map(|point| point.offset_m));
     append_member(buffer, "passed_at", route_point.and_then(|point| point.passed_at).map(convert_time));
     buffer.extend(b"}}");
@@ -242,11 +243,12 @@ mod tests {
             let header = Header::for_payload(metadata, b"payload");
             let envelope = Envelope::sign(&header, Alias { stream: StreamId(0), sequence: 0 }, &ZeroSigner).unwrap();
             let successor = ObservationId([9; 32]);
-            let correction = route.map(|_| StoredCorrection {
+            let build_correction = |successor| StoredCorrection {
                 predecessor_prefix: envelope.id().to_prefix(),
                 successor,
                 captured_at: 0,
-            });
+            };
+            let corrections = route.map(|_| [None, Some(successor)].map(build_correction));
             let now = if route.is_some() { -1_000_000 } else { 0 };
             let mut actual = Vec::new();
             append_feature(
@@ -255,7 +257,7 @@ mod tests {
                 &header.encode().unwrap(),
                 1e-300,
                 now,
-                correction.as_slice(),
+                corrections.as_slice().as_flattened(),
                 route,
             );
             let route_point = route.map(|route| route.locate_observation(header.metadata.get_footprint()).unwrap());
@@ -263,7 +265,8 @@ mod tests {
                 header,
                 value: 1e-300,
                 captured_in_future: route.is_some(),
-                superseded_by: correction.iter().map(|_| successor.to_string()).collect(),
+                superseded_by: corrections.iter().map(|_| successor.to_string()).collect(),
+                has_unknown_corrections: corrections.is_some(),
                 route_offset_m: route_point.map(|point| point.offset_m),
                 passed_at: route.map(|_| convert_time(989)),
             });

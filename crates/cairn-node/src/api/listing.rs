@@ -12,7 +12,7 @@ use super::archive::{
     is_page_partial, is_retracted, parse_interval, parse_numbers, parse_parameter, refuse_partial_listing,
 };
 use super::area_filter::list_area;
-use super::convert::{build_feature, list_successor_ids};
+use super::convert::{build_feature, has_unknown_corrections, list_successor_ids};
 use super::cursor::{format_listing_cursor, resolve_cursor};
 use super::extract::Parameters;
 use super::matches::read_corrections;
@@ -64,12 +64,14 @@ pub async fn list_observations(api: Api, Parameters(parameters): Parameters<List
         let retracted = page.envelopes.iter().filter(|envelope| is_retracted(&snapshot.fleet, envelope));
         let ids = page.envelopes.iter().map(|envelope| envelope.id());
         let corrections = read_corrections(store, ids.clone(), now)?;
+        let uncertain_ids = ids.clone().filter(|id| has_unknown_corrections(&corrections, *id));
         let successors = ids.map(|id| (id, list_successor_ids(&corrections, id))).filter(|(_, ids)| !ids.is_empty());
         ApiResult::Ok(Page {
             r#type: GeoJsonType::FeatureCollection,
             features: page.envelopes.iter().map(|envelope| build_feature(envelope, |header| header)).collect(),
             retracted_ids: retracted.map(|envelope| envelope.id().to_string()).collect(),
             superseded_by: successors.map(|(id, successor_ids)| (id.to_string(), successor_ids)).collect(),
+            ids_with_unknown_corrections: uncertain_ids.map(|id| id.to_string()).collect(),
             next_cursor: page.has_more.then(|| resume_cursor.clone()),
             resume_cursor,
             partial: snapshot.is_catching_up || page.is_partial,

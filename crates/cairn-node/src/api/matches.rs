@@ -219,7 +219,7 @@ pub fn read_corrections(
 pub fn convert_corrections(corrections: &[StoredCorrection]) -> Vec<Correction> {
     let convert_correction = |correction: &StoredCorrection| Correction {
         predecessor: correction.predecessor_prefix,
-        successor: correction.successor.to_prefix(),
+        successor: correction.successor.map(ObservationId::to_prefix),
     };
     corrections.iter().map(convert_correction).collect()
 }

@@ -15,7 +15,7 @@ use cairn_store::{Store, StoreError};
 
 use super::Api;
 use super::body::BodyLimit;
-use super::convert::{convert_header, get_node_name, list_node_names, list_successor_ids};
+use super::convert::{convert_header, get_node_name, has_unknown_corrections, list_node_names, list_successor_ids};
 use super::extract::{Parameters, Segment};
 use super::matches::read_corrections;
 use super::metadata::build_metadata;
@@ -65,6 +65,7 @@ pub async fn get_observation(api: Api, Segment(id): Segment) -> ApiResult<Json<O
         header: convert_header(&envelope),
         state,
         superseded_by: list_successor_ids(&corrections, id),
+        has_unknown_corrections: has_unknown_corrections(&corrections, id),
     }))
 }
 

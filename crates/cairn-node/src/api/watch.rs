@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use self::changes::{ChangeFinder, Changes};
 pub use self::ground_cache::GroundCache;
 use self::ground_cache::WatchedGround;
-use super::answer_cursor::{AnswerCursor, hash_request};
+use super::answer_cursor::{AnswerCursor, RequestHash, hash_request};
 use super::connections::Connection;
 use super::extract::JsonBody;
 use super::features::stream_features;
@@ -94,10 +94,10 @@ async fn run_check(
 struct Watch {
     /// Without its `geometry` and `route`.
     request: WatchRequest,
-    request_hash: i64,
+    request_hash: RequestHash,
     ground: Arc<WatchedGround>,
     query: Query,
-    /// `None` if the node no longer knows the state of the client's cursor, or that has another `request_hash`.
+    /// `None` if the node no longer knows the state of the client's cursor, or that is of a request for other entries.
     cursor: Option<AnswerCursor>,
     /// The manifest from which `ground` was built.
     fleet: Arc<Fleet>,
@@ -123,6 +123,7 @@ impl Watch {
                 ranked_at: context.node.now(),
                 rules: context.cursor_history.get_rules(&fleet),
                 since,
+                has_other_times: false,
             }),
         };
         let query = Query {

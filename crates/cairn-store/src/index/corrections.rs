@@ -3,6 +3,8 @@
 //! These rows outlive their successor's payload and header for as long as a predecessor is held, so that no eviction
 //! makes a corrected observation look current again.
 
+mod forgotten;
+
 use std::ops::RangeInclusive;
 
 use cairn_model::Timestamp;
@@ -12,7 +14,7 @@ use cairn_model::envelope::Envelope;
 use cairn_model::fleet::Retractions;
 use cairn_model::observation::ObservationId;
 use rusqlite::{Connection, OptionalExtension, Params};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::mark_retention::{Mark, select_retained_arrivals};
 use crate::error::Result;
@@ -26,8 +28,9 @@ const CAPTURED_AT: &str = "coalesce(
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct StoredCorrection {
     pub predecessor_prefix: u64,
-    pub successor: ObservationId,
-    /// That of `successor`.
+    /// `None` stands for the corrections whose marks the store has dropped, and of which some may apply.
+    pub successor: Option<ObservationId>,
+    /// That of `successor`, or the earliest of those that it stands for.
     pub captured_at: Timestamp,
 }
 
@@ -42,6 +45,38 @@ impl StoredCorrection {
 pub fn sort_corrections(corrections: &mut Vec<StoredCorrection>) {
     corrections.sort_unstable();
     corrections.dedup_by_key(|correction| (correction.predecessor_prefix, correction.successor));
+}
+
+/// The observations that a successor can supersede.
+#[derive(Clone, Copy)]
+enum Scope {
+    /// It is retracted.
+    Nothing,
+    /// It is [unconfirmed](Retractions::is_unconfirmed), and of this stream.
+    SameSource(StreamId),
+    All,
+}
+
+impl Scope {
+    fn new(retractions: &Retractions, id: ObservationId, alias: Alias, captured_at: Timestamp) -> Self {
+        if retractions.matches_capture(id.to_prefix(), alias, captured_at) {
+            Self::Nothing
+        } else if retractions.is_unconfirmed(id.to_prefix(), alias.stream) {
+            Self::SameSource(alias.stream)
+        } else {
+            Self::All
+        }
+    }
+
+    fn contains(self, retractions: &Retractions, predecessor_stream: Option<StreamId>) -> bool {
+        match self {
+            Self::Nothing => false,
+            Self::SameSource(stream) => {
+                predecessor_stream.is_some_and(|other| retractions.has_same_source(stream, other))
+            }
+            Self::All => true,
+        }
+    }
 }
 
 /// An observation that supersedes others.
@@ -69,14 +104,24 @@ impl Successor {
         size_of_val(&self.predecessor_prefixes[..])
     }
 
-    /// Returns none if it is retracted.
-    pub fn list_corrections(&self, retractions: &Retractions) -> Vec<StoredCorrection> {
-        let Self { id: successor, alias, captured_at, .. } = *self;
-        if retractions.matches_capture(successor.to_prefix(), alias, captured_at) {
-            return Vec::new();
-        }
-        let prefixes = self.predecessor_prefixes.iter();
-        prefixes.map(|&predecessor_prefix| StoredCorrection { predecessor_prefix, successor, captured_at }).collect()
+    pub fn iter_predecessors(&self) -> impl Iterator<Item = u64> {
+        self.predecessor_prefixes.iter().copied()
+    }
+
+    /// Returns its corrections that apply to the observations of `streams`, which is by id prefix.
+    pub fn list_corrections(
+        &self,
+        retractions: &Retractions,
+        streams: &FxHashMap<u64, StreamId>,
+    ) -> Vec<StoredCorrection> {
+        let Self { id, alias, captured_at, .. } = *self;
+        let scope = Scope::new(retractions, id, alias, captured_at);
+        let is_applied =
+            |prefix: &u64| streams.get(prefix).is_some_and(|stream| scope.contains(retractions, Some(*stream)));
+        let prefixes = self.iter_predecessors().filter(is_applied);
+        prefixes
+            .map(|predecessor_prefix| StoredCorrection { predecessor_prefix, successor: Some(id), captured_at })
+            .collect()
     }
 
     pub fn insert(&self, connection: &Connection, arrival: i64) -> Result<()> {
@@ -101,10 +146,12 @@ impl Successor {
     }
 }
 
-/// Returns whether the payload or the header of an observation with `id_prefix` is held.
-fn is_held(connection: &Connection, id_prefix: u64) -> Result<bool> {
-    let sql = "SELECT 1 FROM payloads WHERE id_prefix = ?1 UNION ALL SELECT 1 FROM headers WHERE id_prefix = ?1";
-    Ok(connection.prepare_cached(sql)?.exists([id_prefix.cast_signed()])?)
+/// Returns a stream of the observation with `id_prefix`, if its payload or its header is held.
+fn find_held_stream(connection: &Connection, id_prefix: u64) -> Result<Option<StreamId>> {
+    let sql =
+        "SELECT stream FROM payloads WHERE id_prefix = ?1 UNION ALL SELECT stream FROM headers WHERE id_prefix = ?1";
+    let stream = connection.prepare_cached(sql)?.query_row([id_prefix.cast_signed()], |row| row.get::<_, i64>(0));
+    Ok(stream.optional()?.map(|stream| StreamId(stream.cast_unsigned())))
 }
 
 /// Returns the held predecessors that could lose their marks without the row `arrival`, which is that of `successor`.
@@ -116,7 +163,7 @@ fn list_dependent_predecessors(connection: &Connection, arrival: i64, successor:
     let mut predecessors = Vec::new();
     if !statement.exists((successor.id.to_prefix().cast_signed(), arrival, successor.id.0))? {
         for prefix in &successor.predecessor_prefixes {
-            predecessors.extend(is_held(connection, *prefix)?.then_some(*prefix));
+            predecessors.extend(find_held_stream(connection, *prefix)?.map(|_| *prefix));
         }
     }
     Ok(predecessors)
@@ -136,8 +183,15 @@ fn select_successors(connection: &Connection, condition: &str, values: impl Para
     Ok(connection.prepare_cached(&sql)?.query_map(values, read_row)?.collect::<rusqlite::Result<_>>()?)
 }
 
-/// Deletes the rows that deleted successors have left behind, unless they are still needed. Returns them by arrival.
-pub fn delete_unneeded_successors(connection: &Connection, retractions: &Retractions) -> Result<Vec<(i64, Successor)>> {
+pub struct DeletedSuccessors {
+    /// By arrival.
+    pub successors: Vec<(i64, Successor)>,
+    /// Whether the record of the dropped marks has changed.
+    pub has_forgotten: bool,
+}
+
+/// Deletes the rows that deleted successors have left behind, unless they are still needed.
+pub fn delete_unneeded_successors(connection: &Connection, retractions: &Retractions) -> Result<DeletedSuccessors> {
     let condition = "NOT EXISTS (SELECT 1 FROM payloads WHERE arrival = successors.arrival)
          AND NOT EXISTS (SELECT 1 FROM headers WHERE arrival = successors.arrival) ORDER BY arrival";
     let (mut successors, mut marks, mut ids) =
@@ -157,10 +211,12 @@ pub fn delete_unneeded_successors(connection: &Connection, retractions: &Retract
             }));
         }
     }
-    let retained = select_retained_arrivals(marks);
+    let retained = select_retained_arrivals(&mut marks);
+    let has_forgotten =
+        forgotten::update_ranges(connection, marks.iter().filter(|mark| !retained.contains(&mark.arrival)))?;
     successors.retain(|(arrival, _)| !retained.contains(arrival));
     successors.iter().try_for_each(|(arrival, successor)| successor.delete(connection, *arrival))?;
-    Ok(successors)
+    Ok(DeletedSuccessors { successors, has_forgotten })
 }
 
 /// Undoes [`Successor::insert`], if `arrival` is that of a successor which no held observation needs.
@@ -184,7 +240,11 @@ pub fn list_predecessors(connection: &Connection, arrivals: RangeInclusive<i64>)
 
 /// Returns the id prefixes that the successors with capture times in `period` supersede. It reads every successor.
 pub fn list_predecessors_by_time(connection: &Connection, period: RangeInclusive<Timestamp>) -> Result<Vec<u64>> {
-    select_predecessors(connection, CAPTURED_AT, period)
+    let ranges = forgotten::list_ranges(connection)?.into_iter();
+    let ranges = ranges.filter(|range| period.contains(&range.to_correction().captured_at));
+    let mut prefixes: Vec<_> = ranges.map(|range| range.predecessor).collect();
+    prefixes.extend(select_predecessors(connection, CAPTURED_AT, period)?);
+    Ok(prefixes)
 }
 
 fn select_predecessors(connection: &Connection, expression: &str, range: RangeInclusive<i64>) -> Result<Vec<u64>> {
@@ -197,7 +257,7 @@ fn select_predecessors(connection: &Connection, expression: &str, range: RangeIn
     Ok(prefixes)
 }
 
-/// Returns the corrections of the observations `id_prefixes` by unretracted successors, sorted and without repeats.
+/// Returns the corrections of the observations `id_prefixes` that `retractions` leave in force, sorted and without repeats.
 ///
 /// Each search skips the prefixes below its result, so the number of searches is at most the smaller of the number of
 /// prefixes and the number of corrections.
@@ -206,17 +266,22 @@ pub fn find_corrections(
     id_prefixes: impl IntoIterator<Item = u64>,
     retractions: &Retractions,
 ) -> Result<Vec<StoredCorrection>> {
-    find_corrections_through(connection, id_prefixes, retractions, i64::MAX)
+    find_corrections_through(connection, id_prefixes, retractions, i64::MAX, |prefix| {
+        find_held_stream(connection, prefix)
+    })
 }
 
-/// As [`find_corrections`], without the successors that arrived after `last_arrival`.
+/// As [`find_corrections`], without the successors that arrived after `last_arrival`. `find_stream` returns the stream of a
+/// predecessor, which decides whether a revoked robot can correct it.
 pub fn find_corrections_through(
     connection: &Connection,
     id_prefixes: impl IntoIterator<Item = u64>,
     retractions: &Retractions,
     last_arrival: i64,
+    find_stream: impl Fn(u64) -> Result<Option<StreamId>>,
 ) -> Result<Vec<StoredCorrection>> {
-    if !connection.prepare_cached("SELECT 1 FROM corrections")?.exists([])? {
+    let ranges = forgotten::list_ranges(connection)?;
+    if ranges.is_empty() && !connection.prepare_cached("SELECT 1 FROM corrections")?.exists([])? {
         return Ok(Vec::new());
     }
     let mut prefixes: Vec<_> = id_prefixes.into_iter().map(u64::cast_signed).collect();
@@ -226,7 +291,12 @@ pub fn find_corrections_through(
         "SELECT id, stream, sequence, {CAPTURED_AT} FROM corrections CROSS JOIN successors USING (arrival)
          WHERE predecessor = ? AND corrections.arrival <= ?"
     ))?;
+    let find_stream = |prefix| if retractions.unconfirmed_sources.is_empty() { Ok(None) } else { find_stream(prefix) };
     let mut corrections = Vec::new();
+    for range in ranges.iter().filter(|range| prefixes.binary_search(&range.predecessor.cast_signed()).is_ok()) {
+        corrections
+            .extend((!range.is_void(retractions, find_stream(range.predecessor)?)).then(|| range.to_correction()));
+    }
     let mut remaining = &prefixes[..];
     while let Some(first) = remaining.first()
         && let Some(predecessor) = next_statement.query_row([first], |row| row.get::<_, i64>(0)).optional()?
@@ -236,12 +306,14 @@ pub fn find_corrections_through(
         if passed.last() != Some(&predecessor) {
             continue;
         }
+        let predecessor_prefix = predecessor.cast_unsigned();
+        let predecessor_stream = find_stream(predecessor_prefix)?;
         let mut rows = successors_statement.query([predecessor, last_arrival])?;
         while let Some(row) = rows.next()? {
             let (successor, captured_at) = (ObservationId(row.get(0)?), row.get(3)?);
             let alias = Alias { stream: StreamId(row.get::<_, i64>(1)? as u64), sequence: row.get(2)? };
-            if !retractions.matches_capture(successor.to_prefix(), alias, captured_at) {
-                corrections.push(StoredCorrection { predecessor_prefix: predecessor as u64, successor, captured_at });
+            if Scope::new(retractions, successor, alias, captured_at).contains(retractions, predecessor_stream) {
+                corrections.push(StoredCorrection { predecessor_prefix, successor: Some(successor), captured_at });
             }
         }
     }

@@ -79,8 +79,13 @@ pub fn apply_header_change(
                 delete_block(index.connection, *key)?;
             }
             if !deletions.is_empty() {
-                for (arrival, successor) in delete_unneeded_successors(index.connection, &fleet.retractions)? {
+                let deleted = delete_unneeded_successors(index.connection, &fleet.retractions)?;
+                for (arrival, successor) in deleted.successors {
                     removals.record_removal(index.state.generation, || Some(Removal::Successor { arrival, successor }));
+                }
+                if deleted.has_forgotten {
+                    // The earlier ranges of forgotten corrections are not logged, so watches get the whole answer.
+                    removals.record_removal(index.state.generation, || None);
                 }
             }
             let mut statement = index.connection.prepare_cached("UPDATE header_state SET marks = ?, state = ?")?;

@@ -1,7 +1,7 @@
 //! Which deleted corrections keep their rows, and so still mark their predecessors.
 //!
 //! Any one of them can turn out to be the only one that is not retracted, so all stay until they exceed a limit. Without
-//! one, a robot that puts corrections in a loop would fill every disk.
+//! one, a robot that puts corrections in a loop would fill every disk. The others leave only a range of capture times.
 
 use std::cmp::Reverse;
 
@@ -27,7 +27,7 @@ pub struct Mark {
 
 /// Returns the arrival numbers of the corrections that stay. Beyond the limit, retracted ones go first, and then those
 /// with the least time between their neighbours, which a retracted period is least likely to tell apart from them.
-pub fn select_retained_arrivals(mut marks: Vec<Mark>) -> FxHashSet<i64> {
+pub fn select_retained_arrivals(marks: &mut [Mark]) -> FxHashSet<i64> {
     marks.sort_unstable();
     let (mut retained, mut further) = (FxHashSet::default(), Vec::new());
     for run in marks.chunk_by(|left, right| (left.predecessor, left.source) == (right.predecessor, right.source)) {

@@ -43,10 +43,11 @@ const MIGRATIONS: &[Migration] = &[
     // Release 0.3.0 derived the blocks under the manifest of the node's enrolment.
     Migration { sql: include_str!("migrations/unindexed_headers.sql"), backfill: Some(Backfill::HeaderBlocks) },
     Migration { sql: include_str!("migrations/repeated_ids.sql"), backfill: None },
+    Migration { sql: include_str!("migrations/forgotten_corrections.sql"), backfill: None },
 ];
 
 /// The schema versions, from that of release 0.3.0 on, whose migration writes only new tables, single rows and `header_blocks`.
-const SMALL_MIGRATION_VERSIONS: std::ops::Range<usize> = 9..12;
+const SMALL_MIGRATION_VERSIONS: std::ops::Range<usize> = 9..13;
 
 /// Refuses an index that a newer release has migrated further.
 fn list_missing_migrations(connection: &Connection, config: &StoreConfig) -> Result<&'static [Migration]> {

@@ -1,8 +1,12 @@
 //! The scans behind queries and watches.
 
-use cairn_model::alias::AliasSet;
+use std::collections::BTreeSet;
+
+use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::envelope::Envelope;
+use cairn_model::fleet::{Fleet, Retractions, UnconfirmedSource};
 use cairn_model::grid::Resolution;
-use cairn_model::observation::{Header, Metadata};
+use cairn_model::observation::{Header, Metadata, ObservationId};
 use cairn_model::query_area::QueryArea;
 use cairn_model::ranking::Query;
 use cairn_model::shape::Shape;
@@ -52,6 +56,7 @@ fn scan_between_states(
         fleet: &disk.config.fleet,
         cursor,
         earlier_retractions: None,
+        includes_unchanged: false,
         earlier_deleted_payloads: deleted_payloads[0],
         deleted_payloads: deleted_payloads[1],
         times,
@@ -243,6 +248,7 @@ fn count_changed_corrections(disk: &Disk, store: &Store, cursor: u64) -> [usize;
         fleet: &disk.config.fleet,
         cursor,
         earlier_retractions: None,
+        includes_unchanged: false,
         deleted_payloads: &AliasSet::new(),
         earlier_deleted_payloads: &AliasSet::new(),
         times: [i64::MAX; 2],
@@ -297,27 +303,56 @@ fn a_deleted_correction_between_sixteen_retracted_ones_keeps_its_mark() {
     assert_eq!(count_marks(), 1, "the only valid correction has left no mark");
 }
 
-/// Gives a store an observation and a correction of it for each of `offsets_s`, and then deletes the corrections' headers
-/// after `is_retracted` has chosen those to retract. Returns the indexes of those that are left as marks, retracted or not.
+/// A store that holds `original`, and has deleted the headers of `corrections`.
+struct MarkedStore {
+    store: Store,
+    disk: Disk,
+    original: Sample,
+    corrections: Vec<Sample>,
+    /// From before the deletions.
+    cursor: u64,
+}
+
+impl MarkedStore {
+    /// There is one correction for each of `offsets_s`. `is_retracted` chooses those that are retracted at their deletion.
+    fn new(offsets_s: &[i64], is_retracted: impl Fn(usize) -> bool) -> Self {
+        Self::with_original(Sample::new(0, 9), offsets_s, is_retracted)
+    }
+
+    fn with_original(original: Sample, offsets_s: &[i64], is_retracted: impl Fn(usize) -> bool) -> Self {
+        let disk = Disk::new(SATELLITE);
+        let store = disk.open_store();
+        let create_sample = |(sequence, offset_s): (u32, &i64)| {
+            let (captured_at, supersedes) =
+                (create_metadata(0).captured_at + 1000 * offset_s, vec![original.envelope.id()]);
+            Sample::with_metadata(sequence, 9, Metadata { captured_at, supersedes, ..create_metadata(0) })
+        };
+        let corrections = Vec::from_iter((64..).zip(offsets_s).map(create_sample));
+        receive_envelopes(&store, corrections.iter().chain([&original]).map(|sample| &sample.envelope.as_bytes()[..]));
+        let marked = Self { cursor: store.read_last_arrival().unwrap(), store, disk, original, corrections };
+        marked.find_successors(marked.retract_indexes(is_retracted));
+        (64..64 + offsets_s.len() as u32).step_by(64).for_each(|sequence| delete_header_block(&marked.store, sequence));
+        marked
+    }
+
+    fn retract_indexes(&self, is_retracted: impl Fn(usize) -> bool) -> Retractions {
+        let retracted = self.corrections.iter().enumerate().filter(|(index, _)| is_retracted(*index));
+        let id_prefixes = retracted.map(|(_, sample)| sample.envelope.id().to_prefix()).collect();
+        Retractions { id_prefixes, ..Retractions::default() }
+    }
+
+    /// Applies `retractions`, and returns the successors of `original`.
+    fn find_successors(&self, retractions: Retractions) -> BTreeSet<Option<ObservationId>> {
+        self.store.set_fleet(Fleet { retractions, ..Fleet::clone(&create_fleet()) }.into());
+        self.store.find_corrections([self.original.envelope.id()]).unwrap().iter().map(|mark| mark.successor).collect()
+    }
+}
+
+/// Returns the indexes of the corrections of a [`MarkedStore`] that are left as marks, retracted or not.
 fn list_retained_marks(offsets_s: &[i64], is_retracted: impl Fn(usize) -> bool) -> Vec<usize> {
-    let disk = Disk::new(SATELLITE);
-    let (store, original) = (disk.open_store(), Sample::new(0, 9));
-    let create_sample = |(sequence, offset_s): (u32, &i64)| {
-        let (captured_at, supersedes) =
-            (create_metadata(0).captured_at + 1000 * offset_s, vec![original.envelope.id()]);
-        Sample::with_metadata(sequence, 9, Metadata { captured_at, supersedes, ..create_metadata(0) })
-    };
-    let corrections = Vec::from_iter((64..).zip(offsets_s).map(create_sample));
-    receive_envelopes(&store, corrections.iter().chain([&original]).map(|sample| &sample.envelope.as_bytes()[..]));
-    let mut fleet = cairn_model::fleet::Fleet::clone(&create_fleet());
-    let retracted = (0..corrections.len()).filter(|index| is_retracted(*index));
-    fleet.retractions.id_prefixes = retracted.map(|index| corrections[index].envelope.id().to_prefix()).collect();
-    store.set_fleet(fleet.into());
-    (64..64 + offsets_s.len() as u32).step_by(64).for_each(|sequence| delete_header_block(&store, sequence));
-    store.set_fleet(create_fleet());
-    let marks = store.find_corrections([original.envelope.id()]).unwrap();
-    let ids = std::collections::BTreeSet::from_iter(marks.iter().map(|mark| mark.successor));
-    (0..corrections.len()).filter(|index| ids.contains(&corrections[*index].envelope.id())).collect()
+    let marked = MarkedStore::new(offsets_s, is_retracted);
+    let ids = marked.find_successors(Retractions::default());
+    (0..offsets_s.len()).filter(|index| ids.contains(&Some(marked.corrections[*index].envelope.id()))).collect()
 }
 
 #[test]
@@ -340,9 +375,52 @@ fn retracted_corrections_displace_no_mark_from_among_them() {
 
 /// The operator may later retract all but any one of them.
 #[test]
-#[should_panic(expected = "a correction has left no mark")]
-fn each_of_a_run_of_three_thousand_deleted_corrections_keeps_its_mark() {
-    assert_eq!(list_retained_marks(&Vec::from_iter(0..3000), |_| false).len(), 3000, "a correction has left no mark");
+fn each_of_three_thousand_deleted_corrections_leaves_its_mark_or_an_unknown_one() {
+    let marked = MarkedStore::new(&Vec::from_iter(0..3000), |_| false);
+    let retained = marked.find_successors(Retractions::default());
+    let is_retained = |index: usize| retained.contains(&Some(marked.corrections[index].envelope.id()));
+    assert_eq!(marked.find_successors(marked.retract_indexes(is_retained)), [None].into());
+    assert_eq!(scan_changes(&marked.disk, &marked.store, marked.cursor, &AliasSet::new()), None, "a watch continues");
+
+    let (source, start_at) = (marked.original.envelope.alias().stream.source(), create_metadata(0).captured_at);
+    let retract_periods = |periods_s: &[(i64, i64)]| {
+        let periods =
+            periods_s.iter().map(|(start_s, end_s)| (source, start_at + 1000 * start_s..start_at + 1000 * end_s));
+        Retractions { periods: periods.collect(), ..Retractions::default() }
+    };
+    for index in (0..3000).step_by(7) {
+        let successors = marked.find_successors(retract_periods(&[(0, index), (index + 1, 3000)]));
+        let id = marked.corrections[index as usize].envelope.id();
+        assert!(successors.contains(&is_retained(index as usize).then_some(id)), "correction {index} has left no mark");
+    }
+    assert_eq!(marked.find_successors(retract_periods(&[(2500, 3000), (0, 2500)])), [].into());
+
+    delete_header_block(&marked.store, 0);
+    receive_header(&marked.store, &marked.original);
+    assert_eq!(marked.find_successors(Retractions::default()), [].into(), "the range outlives its observation");
+}
+
+#[test]
+fn marks_of_a_revoked_robot_apply_only_to_its_own_observations_or_if_confirmed() {
+    let mut marked = MarkedStore::new(&Vec::from_iter(0..3000), |_| false);
+    let revoke_source = |marked: &MarkedStore, confirmed: &[Sample]| {
+        let source = UnconfirmedSource {
+            node: marked.corrections[0].envelope.alias().stream.source(),
+            contested_name: None,
+            confirmed_id_prefixes: confirmed.iter().map(|sample| sample.envelope.id().to_prefix()).collect(),
+        };
+        marked.find_successors(Retractions { unconfirmed_sources: vec![source], ..Retractions::default() })
+    };
+    assert_eq!(revoke_source(&marked, &[]), marked.find_successors(Retractions::default()));
+
+    let Sample { envelope, payload } = Sample::new(0, 9);
+    let header = Header::for_payload(Metadata { source: "station-0".into(), ..create_metadata(0) }, &payload);
+    let alias = Alias { stream: StreamId::new(STATION, 1), ..envelope.alias() };
+    let original = Sample { envelope: Envelope::sign(&header, alias, &HashSigner(STATION)).unwrap(), payload };
+    marked = MarkedStore::with_original(original, &Vec::from_iter(0..3000), |_| false);
+    assert_eq!(revoke_source(&marked, &[]), [].into());
+    let confirmed = &marked.corrections[..1];
+    assert_eq!(revoke_source(&marked, confirmed), [None, Some(confirmed[0].envelope.id())].into());
 }
 
 #[test]

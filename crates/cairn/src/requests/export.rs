@@ -20,7 +20,7 @@ use crate::signals::run_until_signal;
 const PAGE_SIZE: usize = 1000;
 const CONCURRENT_DOWNLOAD_COUNT: usize = 8;
 const CSV_HEADER: &str = "id,source,captured_at,kind,lat,lon,radius_m,importance,media_type,size_bytes,payload_hash,\
-    retracted,properties,payload_path,footprint,width_m,supersedes,superseded_by\n";
+    retracted,properties,payload_path,footprint,width_m,supersedes,superseded_by,has_unknown_corrections\n";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -79,6 +79,8 @@ pub struct Row {
     pub retracted: bool,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub superseded_by: Vec<String>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_unknown_corrections: bool,
     /// Relative to the payload directory.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub payload_path: Option<String>,
@@ -266,7 +268,7 @@ async fn build_rows(
     payload_directory: Option<&Path>,
     bar: &ProgressBar,
 ) -> Result<Vec<Feature<Row>>> {
-    let Page { features, retracted_ids, superseded_by, .. } = page;
+    let Page { features, retracted_ids, superseded_by, ids_with_unknown_corrections, .. } = page;
     let build_row = async |Feature { r#type, id, geometry, properties: header }| {
         let payload_path = match payload_directory {
             Some(directory) => download_payload(client, &header, directory).await?,
@@ -274,7 +276,9 @@ async fn build_rows(
         };
         bar.inc(1);
         let superseded_by = superseded_by.get(&id).cloned().unwrap_or_default();
-        let properties = Row { retracted: retracted_ids.contains(&id), superseded_by, header, payload_path };
+        let (retracted, has_unknown_corrections) =
+            (retracted_ids.contains(&id), ids_with_unknown_corrections.contains(&id));
+        let properties = Row { retracted, superseded_by, has_unknown_corrections, header, payload_path };
         Ok(Feature { r#type, id, geometry, properties })
     };
     futures_util::stream::iter(features).map(&build_row).buffered(CONCURRENT_DOWNLOAD_COUNT).try_collect().await
@@ -324,14 +328,17 @@ fn encode_features(rows: &[Feature<Row>], line_prefix: &[u8], buffer: &mut Vec<u
 fn encode_csv(rows: &[Feature<Row>], buffer: &mut Vec<u8>) -> Result<()> {
     // A spreadsheet may also split at semicolons, which media types have. The writer quotes any field with this byte.
     let mut writer = csv::WriterBuilder::new().comment(Some(b';')).from_writer(buffer);
-    for Feature { properties: Row { header, retracted, superseded_by, payload_path }, .. } in rows {
+    for Feature {
+        properties: Row { header, retracted, superseded_by, has_unknown_corrections, payload_path }, ..
+    } in rows
+    {
         writer.serialize((
             (&header.id, escape_formula(&header.source), header.captured_at, escape_formula(&header.kind)),
             (header.lat, header.lon, header.radius_m, header.importance),
             (escape_formula(&header.media_type), header.size_bytes, &header.payload_hash, retracted),
             (escape_json_formulas(&serde_json::to_string(&header.properties)?), payload_path),
             (header.footprint.as_ref().map(ToString::to_string), header.width_m),
-            (header.supersedes.join(","), superseded_by.join(",")),
+            (header.supersedes.join(","), superseded_by.join(","), has_unknown_corrections),
         ))?;
     }
     Ok(writer.flush()?)

@@ -11,7 +11,8 @@ const ROW_GROUP_ROW_COUNT: usize = 50_000;
 const EXPORT_SCHEMA: &str = "
     optional boolean retracted;
     optional binary superseded_by (STRING);
-    optional binary payload_path (STRING);";
+    optional binary payload_path (STRING);
+    optional boolean has_unknown_corrections;";
 
 pub struct ParquetEncoder {
     writer: GeoParquetWriter<Vec<u8>>,
@@ -61,6 +62,7 @@ impl ParquetEncoder {
             Column::Boolean(self.rows.iter().map(|row| Some(row.retracted)).collect()),
             Column::from_texts(self.rows.iter().map(|row| Some(row.superseded_by.join(",")))),
             Column::from_texts(self.rows.iter().map(|row| row.payload_path.as_ref())),
+            Column::Boolean(self.rows.iter().map(|row| Some(row.has_unknown_corrections)).collect()),
         ];
         let rows = self.rows.drain(..).map(|row| convert_header(row.header)).collect::<Result<Vec<_>>>()?;
         self.writer.write_row_group(&rows, columns)

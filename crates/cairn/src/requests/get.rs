@@ -48,7 +48,7 @@ fn write_new_file(path: &Path, payload: &[u8]) -> std::io::Result<()> {
     result.and_then(|()| sync_directory(&path.with_file_name(""))).inspect_err(|_| drop(std::fs::remove_file(path)))
 }
 
-fn format_observation(Observation { header, state, superseded_by }: &Observation) -> String {
+fn format_observation(Observation { header, state, superseded_by, has_unknown_corrections }: &Observation) -> String {
     let mut fields = vec![
         ("id", header.id.clone()),
         ("state", format_variant(state)),
@@ -65,5 +65,6 @@ fn format_observation(Observation { header, state, superseded_by }: &Observation
     fields.extend(header.width_m.map(|width_m| ("width", format!("{width_m} m"))));
     fields.extend(header.supersedes.iter().map(|id| ("supersedes", id.clone())));
     fields.extend(superseded_by.iter().map(|id| ("superseded by", id.clone())));
+    fields.extend(has_unknown_corrections.then(|| ("superseded by", "possibly unknown corrections".into())));
     format_fields(fields)
 }

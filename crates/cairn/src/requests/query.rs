@@ -75,6 +75,7 @@ fn format_notes(ranked: &RankedHeader) -> String {
     notes.extend(ranked.passed_at.map(|time| format!("passed at {}", format_time(time))));
     notes.extend(ranked.captured_in_future.then(|| "captured in the future".into()));
     notes.extend(ranked.superseded_by.iter().map(|id| format!("superseded by {id}")));
+    notes.extend(ranked.has_unknown_corrections.then(|| "may have unknown corrections".into()));
     notes.join("; ")
 }
 

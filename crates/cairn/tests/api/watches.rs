@@ -110,7 +110,7 @@ async fn a_watch_with_other_route_times_equals_a_new_query() {
         let query = query_route(delay_s);
         let request = WatchRequest { timeout_s: Some(0.0), ..WatchRequest::after_answer(&query, &view) };
         let changes = client.watch_area(&request).await.unwrap();
-        assert_eq!(changes.has_changes(), is_changed, "delay_s {delay_s:?}");
+        assert_eq!((changes.has_changes(), changes.reset), (is_changed, false), "delay_s {delay_s:?}");
         view.apply_changes(changes);
         let expected = client.query_area(&query).await.unwrap();
         assert_eq!(view.features[0].properties.passed_at, expected.features[0].properties.passed_at);

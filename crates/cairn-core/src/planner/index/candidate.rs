@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, SEQUENCE_LIMIT, StreamId};
-use cairn_model::fleet::Fleet;
+use cairn_model::fleet::{Fleet, Retractions};
 use cairn_model::grid::Tile;
 use cairn_model::item::Item;
 use cairn_model::prefetch::{prefetch_shared, prefetch_value};
@@ -24,12 +24,16 @@ const SPANS_TILES: u64 = 1 << 63;
 const SEQUENCE_BITS: u32 = SEQUENCE_LIMIT.ilog2();
 const IS_CORRECTION: u8 = 0x80;
 const IS_PATCH: u8 = 0x40;
+/// The key of a revoked robot's unconfirmed scan. It has the lowest level, so the scan goes only where no other covers a
+/// cell, displaces none, and is evicted first.
+const UNCONFIRMED_KEY: i32 = i32::MIN;
 
 /// The members of a [`Fleet`] from which a candidate is derived.
 #[derive(Clone, Copy)]
 pub(super) struct Scoring<'a> {
     pub created_at: Timestamp,
     pub model: &'a ValueModel,
+    pub retractions: &'a Retractions,
 }
 
 /// A loop that only reads the items overlaps their cache misses. An atomic increment would wait for each.
@@ -75,11 +79,17 @@ impl Candidate {
         let inline_offsets = if offsets.len() <= INLINE_CELL_COUNT { &offsets[..] } else { &[] };
         let cells = inline_offsets.iter().rfold(0, |cells, offset| cells << OFFSET_BITS | u64::from(offset + 1));
         let flags = if item.is_correction { IS_CORRECTION } else { 0 } | item.patch_id.map_or(0, |_| IS_PATCH);
+        let is_unconfirmed_scan =
+            !kind.is_distinct && scoring.retractions.is_unconfirmed(item.id_prefix, item.alias.stream);
         debug_assert!(item.alias.sequence < SEQUENCE_LIMIT, "alias {} exceeds {SEQUENCE_LIMIT}", item.alias);
         Self {
             stream: item.alias.stream,
             sequence_and_kind: item.alias.sequence | u32::from(kind_index | flags) << SEQUENCE_BITS,
-            key: compute_key(scoring.created_at, kind, item.importance, ranked_at),
+            key: if is_unconfirmed_scan {
+                UNCONFIRMED_KEY
+            } else {
+                compute_key(scoring.created_at, kind, item.importance, ranked_at)
+            },
             size_bytes: item.size_bytes,
             priority: compute_priority(scoring.model, kind, item.importance),
             cells: cells | if offsets.len() < item.cells.len() { SPANS_TILES } else { 0 },

@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use super::{GEOJSON, JSON, Link, Origin, STAC_VERSION, format_collection_path};
 use crate::api::archive::is_retracted;
-use crate::api::convert::{build_feature, list_successor_ids};
+use crate::api::convert::{build_feature, has_unknown_corrections, list_successor_ids};
 
 const FILE_EXTENSION: &str = "https://stac-extensions.github.io/file/v2.1.0/schema.json";
 /// The multihash code of BLAKE3, and the digest length.
@@ -50,6 +50,8 @@ struct Properties {
     supersedes: Vec<String>,
     #[serde(rename = "cairn:superseded_by", skip_serializing_if = "Vec::is_empty")]
     superseded_by: Vec<String>,
+    #[serde(rename = "cairn:has_unknown_corrections", skip_serializing_if = "std::ops::Not::not")]
+    has_unknown_corrections: bool,
 }
 
 #[derive(Serialize)]
@@ -82,6 +84,7 @@ pub fn build_item(origin: &Origin, fleet: &Fleet, envelope: &Envelope, correctio
         width_m: header.width_m,
         supersedes: header.supersedes,
         superseded_by: list_successor_ids(corrections, envelope.id()),
+        has_unknown_corrections: has_unknown_corrections(corrections, envelope.id()),
     });
     let (id, header, metadata) = (&feature.id, envelope.header(), &envelope.header().metadata);
     let collection = fleet.model.find_kind(&metadata.kind).map(|_| metadata.kind.clone());

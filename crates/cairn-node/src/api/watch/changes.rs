@@ -90,6 +90,7 @@ impl ChangeFinder<'_> {
             deleted_payloads: &deletions,
             earlier_deleted_payloads: &cursor.excluded_payloads,
             times: [cursor.ranked_at, self.now],
+            includes_unchanged: cursor.has_other_times,
         };
         let Some(ChangeScan { mut scan, candidates, earlier_corrections }) = self.node.store().scan_changes(request)?
         else {
@@ -107,7 +108,8 @@ impl ChangeFinder<'_> {
         let [earlier_lists, lists] = [&earlier, &ranking].map(|ranking| find_lists(ranking, candidates.len()));
         let is_changed = |index: usize| {
             let Item { id_prefix, captured_at, .. } = candidates[index].item;
-            earlier_lists[index] != lists[index]
+            cursor.has_other_times
+                || earlier_lists[index] != lists[index]
                 || is_in_future(captured_at, cursor.ranked_at) != is_in_future(captured_at, self.now)
                 || iter_successors(&earlier_corrections, id_prefix).ne(iter_successors(&scan.corrections, id_prefix))
         };
