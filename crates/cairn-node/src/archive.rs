@@ -105,13 +105,14 @@ impl Config {
 
 /// Opens the store, and applies the operator's records in it to `assembler`. The result follows the manifest then in force.
 fn open_with_manifest(store_config: &StoreConfig, assembler: &mut Assembler) -> Result<(Store, RestoredState)> {
+    let sum_versions = |assembler: &Assembler| assembler.get_pages().get_manifest_pages().sum_versions();
     loop {
-        let (fleet, number) = (assembler.get_fleet(), assembler.get_manifest_number());
+        let (fleet, version_sum) = (assembler.get_fleet(), sum_versions(assembler));
         let (store, mut restored) = Store::open(&StoreConfig { fleet: fleet.clone(), ..store_config.clone() })?;
         assembler.restore_records(&mut restored.entries);
         // The kinds decide what an opening restores, and the members' keys what it takes back from the quarantine.
         let may_take_back =
-            assembler.get_manifest_number() != number && store.read_damage_report()?.quarantine.has_records();
+            sum_versions(assembler) != version_sum && store.read_damage_report()?.quarantine.has_records();
         if assembler.take_changes().fleet.is_none_or(|next| next.model == fleet.model) && !may_take_back {
             store.set_fleet(assembler.get_fleet());
             return Ok((store, restored));

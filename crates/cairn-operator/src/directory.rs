@@ -23,8 +23,9 @@ use cairn_node::fleet::Keyring;
 use cairn_node::fleet::bundle::{CA_FILE, CERTIFICATE_FILE, CONFIG_FILE, KEY_FILE, MANIFEST_FILE, PLAN_FILE};
 use cairn_node::fleet::certificates::read_key;
 use cairn_node::fleet::files::{link_file, replace_file};
-use cairn_node::fleet::manifest::{FleetSettings, Manifest, MemberEntry};
+use cairn_node::fleet::manifest::{FleetSettings, Manifest, MemberEntry, has_exact_areas};
 use cairn_node::fleet::pages::{FileVersion, PageSet, Section, encode_record_file, read_record_file};
+use cairn_node::fleet::root::{encode_root, get_root_key};
 use cairn_node::fleet::slices::get_plan_audience;
 use cairn_store::Store;
 use ed25519_dalek::SigningKey;
@@ -193,33 +194,49 @@ impl Operator {
         choose_next_number(&self.manifest_pages)
     }
 
-    /// Signs only the pages that differ, so that a revocation does not resend the areas.
+    /// Signs only the pages that differ, so that a revocation does not resend the areas. Changed areas are signed as a whole.
     fn commit_manifest(&mut self, manifest: Manifest, number: u64) -> Result<()> {
         ensure!(!self.manifest_pages.iter().any(Manifest::has_unknown_fields), "the manifest {LATER_RELEASE_MESSAGE}");
         let mut pages = self.manifest_pages.clone();
-        // A station judges areas by the numbers of their pages, so an old backup's must keep theirs.
-        let has_same_areas = Manifest::decode(&pages).is_ok_and(|signed| signed.has_same_areas(&manifest));
+        let list_bodies =
+            |section| self.manifest_pages.iter_section(section, Audience::All).map(Record::body).collect();
+        let sign_page = |section: Section, page_index, body: &[u8]| {
+            Record::sign(section.get_key(Audience::All, page_index), number, body, &self.keyring)
+        };
         for (section, mut bodies) in manifest.encode_sections() {
-            if section == Section::Areas && has_same_areas {
-                continue;
-            }
-            let previous: Vec<_> = self.manifest_pages.iter_section(section, Audience::All).map(Record::body).collect();
+            let previous: Vec<_> = list_bodies(section);
             // Records are never deleted, so a section that shrinks gets empty pages.
             bodies.resize(bodies.len().max(previous.len()), Vec::new());
             for (body, page_index) in bodies.iter().zip(0..) {
                 if previous.get(usize::from(page_index)).is_none_or(|previous| previous != body) {
-                    pages.insert(Record::sign(section.get_key(Audience::All, page_index), number, body, &self.keyring));
+                    pages.insert(sign_page(section, page_index, body));
                 }
+            }
+        }
+        // A station judges areas by the numbers of their pages, so an old backup's must keep theirs.
+        if !has_exact_areas(&self.manifest_pages, &manifest) {
+            for (body, page_index) in manifest.encode_areas(list_bodies(Section::Areas).len()).iter().zip(0..) {
+                pages.insert(sign_page(Section::Areas, page_index, body));
             }
         }
         for (key, body) in manifest.encode_revocations(&self.manifest_pages) {
             pages.insert(Record::sign(key, number, &body, &self.keyring));
         }
+        self.sign_root(&mut pages, number);
         // The plan file's version closes the directory to the first release, before the manifest can have later fields.
         self.write_plan_file(&self.plan_pages)?;
         replace_file(&self.directory.join(MANIFEST_FILE), &encode_record_file(FileVersion::One, pages.iter()))?;
         (self.manifest, self.manifest_pages) = (manifest, pages);
         self.update_bundles(|directory, _, _| self.link_shared_file(directory, MANIFEST_FILE))
+    }
+
+    /// Adds a root unless `pages` has one that lists them. A manifest that only lacked its root keeps its number.
+    fn sign_root(&self, pages: &mut PageSet, next_number: u64) {
+        let (body, root) = (encode_root(pages), pages.get(get_root_key()));
+        if root.is_none_or(|root| root.body() != body) {
+            let number = Some(pages.get_number()).filter(|number| root.is_none_or(|root| root.version < *number));
+            pages.insert(Record::sign(get_root_key(), number.unwrap_or(next_number), &body, &self.keyring));
+        }
     }
 
     /// Bundles have their own slices, so no node reads this file.

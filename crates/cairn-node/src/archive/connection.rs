@@ -145,8 +145,7 @@ fn build_manifest_poller(snapshot: Arc<ArcSwap<Snapshot>>) -> impl FnMut() -> Op
         if std::mem::replace(&mut polled_pages, Arc::downgrade(&pages)).ptr_eq(&polled_pages) {
             return None;
         }
-        let records = pages.get_superseded_pages().iter().chain(pages.get_manifest_pages().iter());
-        let bytes = encode_record_file(FileVersion::One, records).into();
-        Some(ManifestFile { number: pages.get_manifest_pages().get_number(), bytes })
+        let bytes = encode_record_file(FileVersion::One, pages.list_applied_records().iter()).into();
+        Some(ManifestFile { number: pages.get_manifest_number(), bytes })
     }
 }

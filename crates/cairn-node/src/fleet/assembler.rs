@@ -1,7 +1,7 @@
 //! Turns operator records, in any order, into the fleet and the plan of one node.
 
 use std::collections::{BTreeSet, HashMap};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -13,9 +13,15 @@ use cairn_model::record::{Audience, Record, RecordKind};
 use cairn_store::{Store, StoreError};
 
 use super::files::replace_file;
-use super::pages::{FileVersion, Section, decode_record_file, encode_record_file, read_optional_record_file};
+use super::pages::{FileVersion, PageSet, Section, decode_record_file, encode_record_file, read_optional_record_file};
 use super::slices::{decode_slice, get_plan_audience, is_plan_complete};
 use super::{HeldPages, Keyring};
+
+/// The core stores only the newest version of a page, so the superseded pages that are in force have their own file. It is in
+/// the data directory, because the rest of a bundle may be read-only.
+const SUPERSEDED_FILE: &str = "superseded.records";
+/// The last complete manifest, written when the pages of the next one start to replace it.
+const COMPLETE_FILE: &str = "complete.records";
 
 pub struct Assembler {
     node: NodeId,
@@ -28,10 +34,13 @@ pub struct Assembler {
     is_plan_stale: bool,
     /// Whether the store may have a stream whose source the fleet's retractions lack.
     are_sources_stale: bool,
-    /// The core stores only the newest version of a page, so the superseded pages that are in force have their own file.
-    superseded_path: PathBuf,
-    /// The content of that file.
+    data_directory: PathBuf,
+    /// The content of [`SUPERSEDED_FILE`].
     saved_pages: Vec<Record>,
+    /// The content of [`COMPLETE_FILE`].
+    saved_complete: PageSet,
+    /// Whether `pages` has taken `saved_complete` into account, which needs the store's pages.
+    is_complete_restored: bool,
 }
 
 #[derive(Default)]
@@ -46,9 +55,11 @@ impl Assembler {
         node: NodeId,
         keyring: Arc<Keyring>,
         records: Vec<Record>,
-        superseded_path: PathBuf,
+        data_directory: &Path,
     ) -> Result<Self> {
-        let saved_pages = read_optional_record_file(&superseded_path, &*keyring);
+        let saved_pages = read_optional_record_file(&data_directory.join(SUPERSEDED_FILE), &*keyring);
+        let saved_complete =
+            PageSet::from_iter(read_optional_record_file(&data_directory.join(COMPLETE_FILE), &*keyring));
         let mut pages: HeldPages = records.into_iter().chain(saved_pages.clone()).collect();
         let fleet = apply_manifest(&mut pages, &keyring)?;
         let member = fleet.nodes.get(node.index()).context("the manifest is older than this node's certificate")?;
@@ -64,8 +75,10 @@ impl Assembler {
             is_fleet_stale: false,
             is_plan_stale: false,
             are_sources_stale: true,
-            superseded_path,
+            data_directory: data_directory.into(),
             saved_pages,
+            saved_complete,
+            is_complete_restored: false,
         })
     }
 
@@ -108,14 +121,25 @@ impl Assembler {
 
     /// Makes the superseded pages that stay in force durable. Call it before the commit that stores their successors.
     pub fn save_superseded_pages(&mut self) {
-        if self.is_fleet_stale && Arc::make_mut(&mut self.pages).merge_manifest().is_err() {
+        if self.is_fleet_stale && self.prepare_pages().merge_manifest().is_err() {
             return;
+        }
+        let complete = self.pages.get_complete_pages();
+        if self.pages.find_partial_number().is_some() && *complete != self.saved_complete {
+            let content = encode_record_file(FileVersion::One, complete.iter());
+            match replace_file(&self.data_directory.join(COMPLETE_FILE), &content) {
+                Ok(()) => self.saved_complete = complete.clone(),
+                Err(error) => tracing::error!("cannot save the last complete manifest: {error:#}"),
+            }
         }
         let pages = self.pages.get_superseded_pages();
         if pages == self.saved_pages {
             return;
         }
-        match replace_file(&self.superseded_path, &encode_record_file(FileVersion::One, pages.iter())) {
+        match replace_file(
+            &self.data_directory.join(SUPERSEDED_FILE),
+            &encode_record_file(FileVersion::One, pages.iter()),
+        ) {
             Ok(()) => self.saved_pages = pages.to_vec(),
             Err(error) => tracing::error!("cannot save the superseded manifest pages: {error:#}"),
         }
@@ -145,8 +169,16 @@ impl Assembler {
         changes
     }
 
+    /// Returns the pages for a merge.
+    fn prepare_pages(&mut self) -> &mut HeldPages {
+        let pages = Arc::make_mut(&mut self.pages);
+        self.is_complete_restored = self.is_complete_restored || pages.restore_complete(&self.saved_complete);
+        pages
+    }
+
     fn decode_fleet(&mut self) -> Result<Fleet> {
-        let mut fleet = apply_manifest(Arc::make_mut(&mut self.pages), &self.keyring)?;
+        let keyring = self.keyring.clone();
+        let mut fleet = apply_manifest(self.prepare_pages(), &keyring)?;
         // If two copies of the operator's directory have enrolled this index, the other node may have won it.
         let (own, listed) = (&self.fleet.nodes[self.node.index()], fleet.nodes.get_mut(self.node.index()));
         let listed = listed.context("the manifest lacks this node")?;
@@ -206,9 +238,9 @@ impl Assembler {
         self.pages.clone()
     }
 
-    /// Returns the number of the newest manifest of which this node holds a page.
+    /// Returns the number of the last manifest of which this node has had every page.
     pub fn get_manifest_number(&self) -> u64 {
-        self.pages.get_manifest_pages().get_number()
+        self.fleet.manifest_number
     }
 
     /// Returns the number of the newest plan of which this node holds a page, less 1 while it lacks another, or 0.
@@ -223,7 +255,7 @@ impl Assembler {
 
 fn apply_manifest(pages: &mut HeldPages, keyring: &Keyring) -> Result<Fleet> {
     let manifest = pages.merge_manifest()?;
-    let fleet = Fleet { manifest_number: pages.get_manifest_pages().get_number(), ..manifest.to_fleet()? };
+    let fleet = Fleet { manifest_number: pages.get_manifest_number(), ..manifest.to_fleet()? };
     keyring.set_members(manifest.members);
     Ok(fleet)
 }

@@ -23,8 +23,6 @@ pub const MANIFEST_FILE: &str = "manifest.records";
 pub const PLAN_FILE: &str = "plan.records";
 /// See [`ReceivedManifest`].
 const RECEIVED_FILE: &str = "received.records";
-/// In the data directory, because the rest of a bundle may be read-only.
-const SUPERSEDED_FILE: &str = "superseded.records";
 
 /// What mutual TLS needs.
 pub struct Credentials {
@@ -63,7 +61,7 @@ impl Bundle {
         let mut manifest_records: Vec<_> = read_record_file(&directory.join(MANIFEST_FILE), &*keyring)?;
         let slice_records: Vec<_> = read_record_file(&directory.join(PLAN_FILE), &*keyring)?;
         let records = [manifest_records.clone(), slice_records].concat();
-        let mut assembler = Assembler::new(id, keyring.clone(), records, config.data_directory.join(SUPERSEDED_FILE))?;
+        let mut assembler = Assembler::new(id, keyring.clone(), records, &config.data_directory)?;
         let (name, owner) = (&config.name, &assembler.get_fleet().nodes[id.index()].name);
         ensure!(name == owner, "{CONFIG_FILE} has name {name:?}, but {certificate_path} belongs to {owner:?}");
         let received_path = directory.join(RECEIVED_FILE);

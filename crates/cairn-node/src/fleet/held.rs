@@ -5,15 +5,21 @@
 //! link: in the bundle of a new node, or from a station that was behind. A node therefore keeps each *superseded* page
 //! that has something which the current pages lack, and applies the merge of all of them. The operator's next manifest
 //! that descends from both makes the superseded page redundant. Until then, nodes relay it ([`HeldPages::list_relayed_pages`]).
-//! Releases up to 0.3.0 do not, and learn only the revocations of a page that they missed, from [`Section::Revocations`].
+//!
+//! **The merge depends only on the set of pages that a node has received, and every page that changes it is relayed.** Pages
+//! are merged from the highest version down, and one is dropped only if the higher versions have all that it adds.
+//!
+//! Members, settings and retractions apply as their pages arrive, because a revocation must not wait for the areas. The
+//! areas and the number change only once the newest pages form a [complete](find_complete_number) manifest.
 
 use std::cmp::Reverse;
 
 use anyhow::{Result, bail, ensure};
 use cairn_model::record::{Audience, Record};
 
-use super::manifest::Manifest;
+use super::manifest::{Manifest, MergedMembers};
 use super::pages::{PageSet, Section};
+use super::root::{find_complete_number, get_root_key};
 use super::slices::{descends_from, get_first_page};
 
 const MAX_LISTED_ENTRY_COUNT: usize = 5;
@@ -21,18 +27,25 @@ const MAX_LISTED_ENTRY_COUNT: usize = 5;
 #[derive(Clone, Default)]
 pub struct HeldPages {
     manifest: PageSet,
+    /// The last state of `manifest` that was complete. It is empty if there was none.
+    complete: PageSet,
     /// Other versions of pages of `manifest`.
     superseded: Vec<Record>,
     /// The slice that the node applies.
     plan: PageSet,
 }
 
+/// Restores the result of [`HeldPages::iter`].
 impl FromIterator<Record> for HeldPages {
     fn from_iter<I: IntoIterator<Item = Record>>(records: I) -> Self {
         let mut pages = Self::default();
         for record in records {
+            if record.key == get_root_key() {
+                pages.update_complete();
+            }
             pages.insert_page(record);
         }
+        pages.update_complete();
         pages
     }
 }
@@ -56,8 +69,50 @@ impl HeldPages {
         }
     }
 
+    fn update_complete(&mut self) {
+        if find_complete_number(&self.manifest).is_some() {
+            self.complete = self.manifest.clone();
+        }
+    }
+
+    /// Takes `saved` as the last complete manifest, unless there is a later one. Returns false, and changes nothing, while
+    /// `saved` has a page that is newer than the held one.
+    pub(super) fn restore_complete(&mut self, saved: &PageSet) -> bool {
+        let is_held = saved.iter().all(|page| !self.manifest.is_newer(page));
+        if is_held && find_complete_number(saved) >= Some(self.get_manifest_number().max(1)) {
+            self.complete = saved.clone();
+        }
+        is_held
+    }
+
+    /// Returns the number of the last complete manifest, or 0.
+    pub fn get_manifest_number(&self) -> u64 {
+        find_complete_number(&self.complete).unwrap_or(0)
+    }
+
+    /// Returns the highest version of any page, if the newest pages form no complete manifest.
+    pub fn find_partial_number(&self) -> Option<u64> {
+        find_complete_number(&self.manifest).is_none().then(|| self.manifest.get_number())
+    }
+
+    /// Returns the newest version of each page.
     pub fn get_manifest_pages(&self) -> &PageSet {
         &self.manifest
+    }
+
+    pub(super) fn get_complete_pages(&self) -> &PageSet {
+        &self.complete
+    }
+
+    /// Returns the root and the areas of the last complete manifest, and the newest version of each other page.
+    pub fn collect_applied_pages(&self) -> PageSet {
+        let newest = self.manifest.iter().filter(|page| page.key.is_mergeable_page() && page.key != get_root_key());
+        newest.chain(self.complete.iter()).cloned().collect()
+    }
+
+    /// Returns [`Self::collect_applied_pages`], and then the superseded pages.
+    pub fn list_applied_records(&self) -> Vec<Record> {
+        self.collect_applied_pages().iter().chain(&self.superseded).cloned().collect()
     }
 
     pub fn get_plan_pages(&self) -> &PageSet {
@@ -70,39 +125,27 @@ impl HeldPages {
         &self.superseded
     }
 
-    /// Returns the superseded pages that this node sends to its peers. That leaves out those which would take an index from
-    /// its node or kind in the current pages without being known as published: they may never have been in force.
-    ///
-    /// A page with an entry that yields its index follows its current version, which makes release 0.3.0 ignore it. That release
-    /// would otherwise keep both, and let the lower version win.
+    /// Returns the superseded pages that the exchange of the highest versions does not spread.
     pub fn list_relayed_pages(&self) -> Vec<Record> {
-        let is_lower_version = |page: &&Record| self.manifest.get(page.key) != Some(page);
-        let mut pages: Vec<_> = self.superseded.iter().filter(is_lower_version).cloned().collect();
-        if !pages.is_empty()
-            && let Ok(current) = Manifest::decode(&self.manifest)
-        {
-            let contested_indexes: Vec<_> =
-                pages.iter().flat_map(|page| current.list_contested_indexes(page)).collect();
-            pages.retain(|page| !current.has_index_clash(page, &contested_indexes));
-            let yielding = pages.iter().filter(|page| current.has_yielding_entry(page));
-            let winners: PageSet = yielding.filter_map(|page| self.manifest.get(page.key)).cloned().collect();
-            pages.splice(..0, winners.iter().cloned());
-        }
-        pages
+        self.superseded.iter().filter(|page| self.manifest.get(page.key) != Some(page)).cloned().collect()
     }
 
+    /// Returns every page. Those of the last complete manifest come first.
     pub fn iter(&self) -> impl Iterator<Item = &Record> {
-        self.manifest.iter().chain(&self.superseded).chain(self.plan.iter())
+        let later = self.manifest.iter().chain(&self.superseded);
+        let later = later.filter(|page| self.complete.get(page.key) != Some(page));
+        self.complete.iter().chain(later).chain(self.plan.iter())
     }
 
     /// Returns the current and the superseded pages of all sections but the areas and the plan.
     pub fn iter_mergeable(&self) -> impl Iterator<Item = &Record> {
-        self.iter().filter(|page| page.key.is_mergeable_page())
+        self.manifest.iter().chain(&self.superseded).filter(|page| page.key.is_mergeable_page())
     }
 
     /// Returns the manifest in force, and drops the superseded pages that add nothing to it.
     pub fn merge_manifest(&mut self) -> Result<Manifest> {
-        let mut manifest = Manifest::decode(&self.manifest)?;
+        self.update_complete();
+        let mut manifest = Manifest::decode(&self.collect_applied_pages())?;
         let is_revocation = |page: &Record| Section::from_key(page.key) == Some(Section::Revocations);
         let mut pages: Vec<_> =
             self.manifest.iter().filter(|page| is_revocation(page)).chain(&self.superseded).collect();
@@ -111,10 +154,10 @@ impl HeldPages {
             pages.extend(self.manifest.iter_section(Section::Members, Audience::All));
         }
         pages.sort_by_key(|page| (page.key, Reverse((page.version, page.get_fingerprint()))));
-        let mut needed = Vec::new();
+        let (mut needed, mut merged_members) = (Vec::new(), MergedMembers::default());
         for page in pages {
             // A malformed page adds nothing, and must not stop its replacement from taking effect.
-            let is_needed = manifest.merge_page(page).unwrap_or(false);
+            let is_needed = manifest.merge_page(page, &mut merged_members).unwrap_or(false);
             if is_needed && (is_revocation(page) || self.manifest.get(page.key) != Some(page)) && !needed.contains(page)
             {
                 needed.push(page.clone());
@@ -139,8 +182,12 @@ impl HeldPages {
         if records.iter().any(|record| record.key.is_mergeable_page()) {
             let offered: PageSet = records.iter().cloned().collect();
             let pages = self.manifest.iter().filter(|page| offered.get(page.key).is_none()).chain(offered.iter());
-            let manifest = Manifest::decode(&pages.cloned().collect())?;
-            let lost_changes = manifest.list_changes(&next.merge_manifest()?);
+            let (pages, merged): (PageSet, _) = (pages.cloned().collect(), next.merge_manifest()?);
+            let mut manifest = Manifest::decode(&pages)?;
+            if find_complete_number(&pages).is_none() || next.find_partial_number().is_some() {
+                manifest.copy_areas(&merged);
+            }
+            let lost_changes = manifest.list_changes(&merged);
             ensure!(
                 lost_changes.is_empty(),
                 "the manifest does not descend from the one in force, and lacks these changes: {}",
@@ -153,6 +200,13 @@ impl HeldPages {
                 && held != record
             {
                 let document = if Section::from_key(held.key) == Some(Section::Plan) { "plan" } else { "manifest" };
+                ensure!(
+                    document == "plan" || self.complete.get(held.key) == Some(held),
+                    "the node has only some pages of manifest {}, which replaces a page of manifest {}; if the others \
+                     do not arrive, pull and sign the areas again",
+                    held.version,
+                    record.version
+                );
                 bail!(
                     "{document} {} is in force, and has replaced a page of {document} {}",
                     held.version,

@@ -3,39 +3,37 @@
 //! A field that ends in `_number` holds the number of the manifest that last changed the values beside it, or 0 if
 //! none did or the first release signed the change. [`merge`] uses these to tell a later change from an old backup.
 
+mod areas;
 mod confirmations;
 mod difference;
 mod displaced;
 mod merge;
 mod publication;
 
-use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet};
-
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::fleet::{Area, DEFAULT_MAX_UNHEARD_STATIONS, Fleet, Member, NodeId, Retractions, Role};
-use cairn_model::grid::{Position, Resolution};
+use cairn_model::grid::Resolution;
 use cairn_model::header_codec::GROUPED_HEADER_FORMAT;
 use cairn_model::observation::BASIC_HEADER_FORMAT;
-use cairn_model::record::{Audience, MAX_RECORD_BYTES, Record, RecordKey};
+use cairn_model::record::{Audience, Record, RecordKey};
 use cairn_model::value::{Kind, MAX_KIND_COUNT, ValueModel};
-use geo::{LineString, Polygon};
 use prost::Message;
 
+use self::areas::{AreaEntry, AreaPage, decode_areas};
+pub use self::areas::{has_exact_areas, has_whole_areas};
 use self::confirmations::ConfirmationEntry;
 pub use self::difference::format_time;
 pub use self::displaced::DisplacedEntry;
+pub(super) use self::merge::MergedMembers;
 pub use self::publication::Publication;
-use super::pages::{PageSet, Section, has_unknown_fields, split_by_size};
+use super::pages::{PageSet, Section, has_unknown_fields};
+use super::root::has_unknown_root_fields;
 
 /// Frozen: page `n` starts at node index `n * MEMBERS_PER_PAGE`. A revocation resends one page, of about 9 KB.
 const MEMBERS_PER_PAGE: usize = 128;
 const RETRACTIONS_PER_PAGE: usize = 1024;
-/// A page of areas is closed at this size: a quarter of a second on a robot's link.
-const AREA_PAGE_BYTES: usize = 64 << 10;
-const MAX_AREA_BYTES: usize = MAX_RECORD_BYTES - 2 * AREA_PAGE_BYTES;
 /// A role's code is its index here.
 const ROLES: [Role; 3] = [Role::Robot, Role::Satellite, Role::Station];
 
@@ -121,7 +119,7 @@ impl KindEntry {
     }
 }
 
-/// A page of members, retractions or areas.
+/// A page of members or retractions.
 #[derive(Message)]
 struct ListPage<T: Message + Default + std::fmt::Debug> {
     #[prost(message, repeated, tag = "1")]
@@ -244,71 +242,6 @@ impl RetractionEntry {
     }
 }
 
-#[derive(Clone, PartialEq, Message)]
-struct AreaEntry {
-    #[prost(string, tag = "1")]
-    name: String,
-    #[prost(message, repeated, tag = "2")]
-    rings: Vec<RingEntry>,
-}
-
-#[derive(Clone, PartialEq, Message)]
-struct RingEntry {
-    /// Longitude and latitude pairs in 1e-7 degrees, each the wrapping difference from the previous vertex.
-    #[prost(sint32, repeated, tag = "1")]
-    deltas: Vec<i32>,
-    /// A hole belongs to the latest ring that is not one.
-    #[prost(bool, tag = "2")]
-    is_hole: bool,
-}
-
-impl RingEntry {
-    fn from_ring(ring: &LineString, is_hole: bool) -> Result<Self> {
-        let (mut previous, mut deltas) = (Position::default(), Vec::new());
-        for vertex in ring {
-            let position = Position::from_degrees(vertex.y, vertex.x)?;
-            deltas
-                .extend([position.lon_e7.wrapping_sub(previous.lon_e7), position.lat_e7.wrapping_sub(previous.lat_e7)]);
-            previous = position;
-        }
-        Ok(Self { deltas, is_hole })
-    }
-
-    fn to_ring(&self) -> LineString {
-        let mut position = Position::default();
-        let vertices = self.deltas.as_chunks().0.iter().map(|[lon_delta, lat_delta]| {
-            position.lon_e7 = position.lon_e7.wrapping_add(*lon_delta);
-            position.lat_e7 = position.lat_e7.wrapping_add(*lat_delta);
-            (position.lon(), position.lat())
-        });
-        vertices.collect()
-    }
-}
-
-impl AreaEntry {
-    fn from_area(area: &Area) -> Result<Self> {
-        let rings = area.geometry.iter().flat_map(|polygon| {
-            let holes = polygon.interiors().iter().map(|hole| RingEntry::from_ring(hole, true));
-            std::iter::once(RingEntry::from_ring(polygon.exterior(), false)).chain(holes)
-        });
-        let entry = Self { name: area.name.clone(), rings: rings.collect::<Result<_>>()? };
-        let size_bytes = entry.encoded_len();
-        ensure!(size_bytes <= MAX_AREA_BYTES, "its {size_bytes} encoded bytes exceed {MAX_AREA_BYTES}; simplify it");
-        Ok(entry)
-    }
-
-    fn to_area(&self, resolution: Resolution) -> Area {
-        let mut polygons: Vec<Polygon> = Vec::with_capacity(1);
-        for ring in &self.rings {
-            match polygons.last_mut() {
-                Some(polygon) if ring.is_hole => polygon.interiors_push(ring.to_ring()),
-                _ => polygons.push(Polygon::new(ring.to_ring(), Vec::new())),
-            }
-        }
-        Area::new(self.name.clone(), geo::MultiPolygon(polygons), resolution)
-    }
-}
-
 impl Manifest {
     pub fn new(FleetSettings { created_at, cycle_ms, model, areas }: FleetSettings) -> Result<Self> {
         ensure!(cycle_ms > 0, "cycle_ms {cycle_ms} is not positive");
@@ -364,23 +297,6 @@ impl Manifest {
         Ok(())
     }
 
-    pub fn set_areas(&mut self, areas: &[Area]) -> Result<()> {
-        let encode_area = |area| AreaEntry::from_area(area).with_context(|| format!("area {:?}", area.name));
-        self.areas = areas.iter().map(encode_area).collect::<Result<_>>()?;
-        Ok(())
-    }
-
-    pub fn copy_areas(&mut self, source: &Self) {
-        self.areas.clone_from(&source.areas);
-    }
-
-    /// Ignores the order of the areas, which [`Self::decode`] does not preserve.
-    pub fn has_same_areas(&self, other: &Self) -> bool {
-        let [own, others] = [self, other]
-            .map(|manifest| HashMap::<_, _>::from_iter(manifest.areas.iter().map(|area| (&area.name, area))));
-        own == others
-    }
-
     pub fn find_node(&self, name: &str) -> Result<NodeId> {
         let index = self.members.iter().position(|member| member.name == name);
         Ok(NodeId(index.with_context(|| format!("node {name:?} is not in the manifest"))? as u16))
@@ -392,22 +308,21 @@ impl Manifest {
             Some(Section::Members) => has_unknown_fields::<ListPage<MemberEntry>>(page),
             Some(Section::Settings) => has_unknown_fields::<SettingsPage>(page),
             Some(Section::Retractions) => has_unknown_fields::<ListPage<RetractionEntry>>(page),
-            Some(Section::Areas) => has_unknown_fields::<ListPage<AreaEntry>>(page),
+            Some(Section::Areas) => has_unknown_fields::<AreaPage>(page),
+            Some(Section::Root) => has_unknown_root_fields(page),
             Some(Section::Revocations) => has_unknown_fields::<MemberEntry>(page),
             Some(Section::Plan) | None => true,
         }
     }
 
-    /// Returns the page bodies of each section.
-    pub fn encode_sections(&self) -> [(Section, Vec<Vec<u8>>); 4] {
-        let area_pages = split_by_size(&self.areas, AREA_PAGE_BYTES, Message::encoded_len);
+    /// Returns the page bodies of the members, the settings and the retractions.
+    pub fn encode_sections(&self) -> [(Section, Vec<Vec<u8>>); 3] {
         let retractions: Vec<_> =
             self.retractions.iter().map(|retraction| RetractionEntry::from_retraction(retraction, self)).collect();
         [
             (Section::Members, self.members.chunks(MEMBERS_PER_PAGE).map(encode_list).collect()),
             (Section::Settings, vec![self.settings.encode_to_vec()]),
             (Section::Retractions, retractions.chunks(RETRACTIONS_PER_PAGE).map(encode_list).collect()),
-            (Section::Areas, area_pages.map(encode_list).collect()),
         ]
     }
 
@@ -437,12 +352,7 @@ impl Manifest {
         for (_, ListPage { entries }) in pages.decode_section(Section::Retractions, Audience::All)? {
             manifest.retractions.extend(entries.into_iter().map(RetractionEntry::into_retraction));
         }
-        // An area that moved between pages appears twice until both have arrived. The newer page wins.
-        let mut area_pages = pages.decode_section::<ListPage<AreaEntry>>(Section::Areas, Audience::All)?;
-        area_pages.sort_by_key(|(version, _)| Reverse(*version));
-        let mut names = HashSet::new();
-        let areas = area_pages.into_iter().flat_map(|(_, page)| page.entries);
-        manifest.areas = areas.filter(|area| names.insert(area.name.clone())).collect();
+        manifest.areas = decode_areas(pages)?;
         Ok(manifest)
     }
 

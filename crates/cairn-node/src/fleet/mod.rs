@@ -13,6 +13,7 @@ mod keyring;
 pub mod manifest;
 pub mod pages;
 mod received;
+pub mod root;
 pub mod slices;
 
 pub use assembler::{Assembler, Changes};

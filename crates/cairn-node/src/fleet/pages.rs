@@ -9,7 +9,8 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cairn_model::record::{
-    Audience, MEMBERS_SECTION, RETRACTIONS_SECTION, REVOCATIONS_SECTION, Record, RecordKey, SETTINGS_SECTION, Signer,
+    Audience, MEMBERS_SECTION, RETRACTIONS_SECTION, REVOCATIONS_SECTION, ROOT_SECTION, Record, RecordKey,
+    SETTINGS_SECTION, Signer,
 };
 use prost::Message;
 
@@ -36,6 +37,8 @@ impl FileVersion {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u32)]
 pub enum Section {
+    /// See [`super::root`].
+    Root = ROOT_SECTION,
     Members = MEMBERS_SECTION,
     Settings = SETTINGS_SECTION,
     Retractions = RETRACTIONS_SECTION,
@@ -49,7 +52,7 @@ pub enum Section {
 impl Section {
     /// Returns `None` for a section of a later release.
     pub fn from_key(key: RecordKey) -> Option<Self> {
-        [Self::Members, Self::Settings, Self::Retractions, Self::Plan, Self::Areas, Self::Revocations]
+        [Self::Root, Self::Members, Self::Settings, Self::Retractions, Self::Plan, Self::Areas, Self::Revocations]
             .into_iter()
             .find(|section| *section as u32 == key.split_operator_subject().1 >> 16)
     }
@@ -76,7 +79,7 @@ struct RecordFile {
 }
 
 /// The newest known version of each page.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub struct PageSet {
     records: BTreeMap<RecordKey, Record>,
 }
@@ -115,7 +118,7 @@ impl PageSet {
         self.iter().map(|record| record.version).max().unwrap_or(0)
     }
 
-    /// Returns a value that rises with each new or newer page, which [`Self::get_number`] does only with the first.
+    /// Returns a value that rises with each new or newer page.
     pub fn sum_versions(&self) -> u64 {
         self.iter().map(|record| record.version).fold(0, u64::saturating_add)
     }

@@ -26,6 +26,7 @@ use super::tls::get_peer_certificate;
 use crate::fleet::certificates::extract_node;
 use crate::fleet::manifest::{Publication, list_member_page_keys};
 use crate::fleet::pages::Section;
+use crate::fleet::root::get_root_key;
 use crate::fleet::{HeldPages, Keyring, authenticate_member};
 use crate::handle::NodeHandle;
 
@@ -61,7 +62,7 @@ impl ManifestRequests {
             let station_keys: Vec<_> = stations
                 .map(|(_, index)| RecordKey { kind: RecordKind::INCARNATIONS, subject: 0, author: NodeId(index) })
                 .collect();
-            let page_keys = list_member_page_keys(fleet.nodes.len(), peer);
+            let page_keys = [vec![get_root_key()], list_member_page_keys(fleet.nodes.len(), peer)].concat();
             let request = async {
                 let answer = fetch_answer(&connection, &page_keys, &station_keys, &handle.keyring).await?;
                 apply_answer(answer, &certificate, is_listed, &handle).await

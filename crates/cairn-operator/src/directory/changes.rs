@@ -11,6 +11,7 @@ use cairn_model::fleet::{Area, NodeId, Role};
 use cairn_model::value::Kind;
 use cairn_node::address::LinkAddress;
 use cairn_node::fleet::manifest::{Manifest, MemberEntry, Retraction, RetractionTarget};
+use cairn_node::fleet::root::get_root_key;
 
 use super::{Operator, append_key};
 
@@ -38,10 +39,10 @@ impl Operator {
         self.sign_marks(Manifest::mark_unverified)
     }
 
-    /// A read-only directory, which has no lock, keeps its entries pending.
+    /// Also signs the root that a directory of an earlier release lacks. A read-only directory, which has no lock, stays as it is.
     fn sign_marks(&mut self, mark_entries: fn(&mut Manifest) -> bool) -> Result<()> {
         let mut manifest = self.manifest.clone();
-        if self.lock.is_some() && mark_entries(&mut manifest) {
+        if self.lock.is_some() && (mark_entries(&mut manifest) || self.manifest_pages.get(get_root_key()).is_none()) {
             self.commit_manifest(manifest, self.choose_manifest_number())?;
         }
         Ok(())

@@ -13,6 +13,7 @@ use cairn_node::fleet::bundle::{CA_FILE, MANIFEST_FILE, PLAN_FILE};
 use cairn_node::fleet::files::replace_file;
 use cairn_node::fleet::manifest::{Manifest, RetractionTarget};
 use cairn_node::fleet::pages::{PageSet, Section, read_record_file};
+use cairn_node::fleet::root::get_root_key;
 use cairn_node::fleet::slices::{decode_slice, descends_from, get_first_page, is_plan_complete};
 use cairn_node::fleet::{HeldPages, abbreviate_list};
 
@@ -52,7 +53,8 @@ impl Operator {
     /// Fails if publishing this directory would undo, or would not replace, anything in `in_force`.
     pub fn check_descent(&self, in_force: &HeldPages) -> Result<()> {
         in_force.check_descent(&self.list_records())?;
-        if in_force.get_manifest_pages().iter().any(|page| self.manifest_pages.get(page.key).is_none()) {
+        let is_missing = |page: &Record| page.key != get_root_key() && self.manifest_pages.get(page.key).is_none();
+        if in_force.collect_applied_pages().iter().any(is_missing) {
             let changes = abbreviate_list(&self.manifest.list_changes(&in_force.to_manifest()?));
             bail!("the manifest lacks pages of the one in force, which differs as follows: {changes}");
         }
@@ -78,6 +80,10 @@ impl Operator {
         }
         replace_file(&directory.join(CA_FILE), operator.authority.certificate_pem.as_bytes())?;
         let has_manifest = operator.get_manifest_number() > 0;
+        ensure!(
+            has_manifest || in_force.get_manifest_number() > 0,
+            "the station is still receiving a manifest; try again, or pull from another station"
+        );
         let local = if has_manifest { Manifest::decode(&operator.manifest_pages)? } else { in_force.to_manifest()? };
         let mut report = operator.pull_manifest(&local, &in_force)?;
         operator.pull_plan(&local, in_force.get_plan_pages(), &mut report)?;
@@ -85,7 +91,7 @@ impl Operator {
     }
 
     fn pull_manifest(&mut self, local: &Manifest, in_force: &HeldPages) -> Result<PullReport> {
-        let remote_pages = in_force.get_manifest_pages();
+        let remote_pages = &in_force.collect_applied_pages();
         let remote = in_force.to_manifest()?;
         let mut merged = local.clone();
         merged.merge_manifest(&remote);
@@ -116,8 +122,11 @@ impl Operator {
             conflicting_names,
             dropped_plan: None,
         };
-        // With equal versions, the first page of a key is kept.
-        self.manifest_pages = remote_pages.iter().chain(self.manifest_pages.iter()).cloned().collect();
+        // With equal versions, the first page of a key is kept. Nodes may hold either of two different areas with one number,
+        // so the station's are then signed again. The next root must also follow one whose pages the station lacks.
+        let local_areas = self.manifest_pages.iter_section(Section::Areas, Audience::All);
+        let pages = local_areas.chain(in_force.get_manifest_pages().get(get_root_key())).chain(remote_pages.iter());
+        self.manifest_pages = pages.chain(self.manifest_pages.iter()).cloned().collect();
         self.commit_manifest(merged, self.choose_manifest_number())?;
         Ok(report)
     }
@@ -144,7 +153,8 @@ impl Operator {
     }
 }
 
-/// Equal numbers do not show equal areas, because a station may have received only some pages of that manifest.
+/// Equal numbers do not show equal areas, because two copies can sign one number, and a station may hold only some
+/// pages of a manifest without a root.
 fn has_later_areas(remote_pages: &PageSet, local_pages: &PageSet) -> bool {
     let is_new = |page: &Record| local_pages.get(page.key).is_none_or(|own| own != page && own.version <= page.version);
     get_area_number(remote_pages) >= get_area_number(local_pages)

@@ -214,18 +214,10 @@ fn sign_published_branches(base: &Path, change_index: usize, are_published: [boo
 fn node_gets_a_missed_kind_or_enrolment_whose_index_is_contested() {
     let (base, _operator) = create_fleet();
     for change_index in [6, 7] {
-        for are_published in [[true, false], [true, true], [false, true]] {
+        for are_published in [[true, false], [true, true], [false, true], [false, false]] {
             check_relayed_changes(change_index, sign_published_branches(base.path(), change_index, are_published));
         }
     }
-}
-
-/// A known issue. Pages of releases up to 0.3.0 are likewise withheld.
-#[test]
-#[should_panic(expected = "the node lacks change 7")]
-fn node_gets_a_missed_page_whose_contested_index_neither_copy_has_published() {
-    let (base, _operator) = create_fleet();
-    check_relayed_changes(7, sign_branches(base.path(), 7));
 }
 
 fn check_relayed_changes(change_index: usize, [current, backup]: [Vec<Record>; 2]) {
@@ -300,17 +292,6 @@ fn node_in_service_that_was_never_published_keeps_its_index_against_a_published_
 }
 
 #[test]
-fn page_with_a_yielding_entry_is_relayed_behind_its_current_version() {
-    let (base, _operator) = create_fleet();
-    for change_index in [6, 7] {
-        let [lower, higher] = sign_published_branches(base.path(), change_index, [false, true]);
-        let pages = merge_records([lower, higher.clone()].concat()).list_relayed_pages();
-        let are_current: Vec<_> = pages.iter().map(|page| higher.contains(page)).collect();
-        assert_eq!(are_current, [true, false], "change {change_index}");
-    }
-}
-
-#[test]
 fn publication_survives_later_changes_and_is_signed_once() {
     let (base, mut operator) = create_fleet();
     let (_directory, mut backup) = copy_directory(base.path());
@@ -327,20 +308,11 @@ fn publication_survives_later_changes_and_is_signed_once() {
     assert!(!merge_records([published, backup.list_records()].concat()).to_manifest().unwrap().mark_published());
 }
 
-#[test]
-fn page_that_would_displace_a_node_or_kind_is_not_relayed() {
-    let (base, _) = create_fleet();
-    for change_index in [6, 7] {
-        let pages = merge_records(sign_branches(base.path(), change_index).concat());
-        assert_eq!((pages.get_superseded_pages().len(), pages.list_relayed_pages().len()), (1, 0));
-    }
-}
-
 /// Changes 6 and 7 give one index to two kinds and to two nodes.
 #[test]
-fn clash_withholds_no_change_of_another_page() {
+fn clash_withholds_no_change() {
     let (base, _) = create_fleet();
-    for (clashing_index, change_index) in [(6, 1), (6, 2), (6, 3), (6, 4), (7, 3), (7, 4), (7, 5)] {
+    for (clashing_index, change_index) in [6, 7].into_iter().flat_map(|index| (0..6).map(move |other| (index, other))) {
         let [(_directory, mut current), (_backup_directory, mut backup)] =
             [(); 2].map(|()| copy_directory(base.path()));
         for (operator, variants) in [(&mut current, 1..2), (&mut backup, 2..5)] {
@@ -349,24 +321,8 @@ fn clash_withholds_no_change_of_another_page() {
         }
         let station = merge_records([current.list_records(), backup.list_records()].concat());
         let robot = merge_records([backup.list_records(), station.list_relayed_pages()].concat());
-        let mut changes = robot.to_manifest().unwrap().list_changes(&station.to_manifest().unwrap());
-        changes.retain(|change| !change.contains("\"kind-1\"") && !change.contains("\"robot-"));
+        let changes = robot.to_manifest().unwrap().list_changes(&station.to_manifest().unwrap());
         assert_eq!(changes, Vec::<String>::new(), "change {change_index} beside change {clashing_index}");
-    }
-}
-
-#[test]
-fn period_that_names_its_source_only_by_a_contested_index_is_not_relayed() {
-    let (base, _) = create_fleet();
-    let key = read_key(&base.path().join("operator.key")).unwrap();
-    let signer = Keyring::new(key.clone(), key.verifying_key());
-    for (source, expected_count) in [(2, 1), (3, 0)] {
-        // One period from 0 to 9, as release 0.3.0 encodes it, below an empty page.
-        let bodies = [(1, &[0x0a, 4, 0x10, source, 0x20, 9][..]), (2, &[])];
-        let page_key = Section::Retractions.get_key(Audience::All, 0);
-        let retractions = bodies.map(|(version, body)| Record::sign(page_key, version, body, &signer));
-        let pages = merge_records(sign_branches(base.path(), 7).concat().into_iter().chain(retractions));
-        assert_eq!(pages.list_relayed_pages().len(), expected_count);
     }
 }
 

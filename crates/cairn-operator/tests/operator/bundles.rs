@@ -97,14 +97,14 @@ fn bundles_hold_the_manifest_and_only_their_slice() {
 }
 
 #[test]
-fn revocation_is_two_small_records_and_keeps_history() {
+fn revocation_is_three_small_records_and_keeps_history() {
     let (_directory, mut operator) = create_fleet();
     let (mut station, robot) = (load_bundle(&operator, "station"), load_bundle(&operator, "robot"));
     assert_eq!(station.keyring.authenticate_peer(&robot.credentials.certificate).unwrap(), ROBOT);
     operator.revoke_node("robot", 5000).unwrap();
     let mut records = operator.list_records();
     records.retain(|record| !station.manifest_records.contains(record));
-    assert!(records.len() == 2 && records.iter().all(|record| record.as_bytes().len() < 400));
+    assert!(records.len() == 3 && records.iter().all(|record| record.as_bytes().len() < 400));
 
     let fleet = apply_records(&mut station, &records).fleet.unwrap();
     assert_eq!((fleet.get_role(ROBOT), &fleet.retractions.periods[..]), (None, &[(ROBOT, 5000..i64::MAX)][..]));
@@ -174,7 +174,9 @@ fn records_converge_in_any_order_through_consistent_states() {
         records.shuffle(&mut rand::rngs::StdRng::seed_from_u64(seed));
         for record in records.chunks(1) {
             let changes = apply_records(&mut station, record);
-            assert!(changes.fleet.is_none_or(|fleet| expected.nodes.starts_with(&fleet.nodes)));
+            assert!(changes.fleet.is_none_or(|fleet| {
+                expected.nodes.starts_with(&fleet.nodes) && [2000, 1500, 1000].contains(&fleet.areas.len())
+            }));
             assert!(changes.plan.is_none_or(|plan| plan.contacts().is_sorted_by(|a, b| a.start_at < b.start_at)));
         }
         let fleet = station.assembler.get_fleet();
@@ -272,7 +274,8 @@ fn page_encoding_is_frozen() {
     let target = manifest::RetractionTarget { id: "i".into(), source: 4, start_at: 5, end_at: 6, ..Default::default() };
     manifest.retractions.push(manifest::Retraction { target, is_undone: false, change_number: 0 });
     let plan = (pages::Section::Plan, slices::encode_slice(build_contacts(5..6).iter(), None));
-    let sections = manifest.encode_sections().into_iter().chain([plan]);
+    let sections =
+        manifest.encode_sections().into_iter().chain([(pages::Section::Areas, manifest.encode_areas(0)), plan]);
     let actual: Vec<_> =
         sections.map(|(section, pages)| format!("{} {}", section as u8, hex::encode(&pages[0]))).collect();
     let expected = [
@@ -281,7 +284,8 @@ fn page_encoding_is_frozen() {
         // The first release ends this page before `5003`, which is `header_format` 3, and ignores that field.
         "2 08011002180a221a0a047363616e11000000000000f03f19000000000020ac4030015003",
         "3 0a090a0169100418052006",
-        "5 0a170a0161120a0a08000002000104000312060a0200001001",
+        // Releases up to 0.4.0 end this page before `120b`, which starts the set of pages, and ignore that field.
+        "5 0a170a0161120a0a08000002000104000312060a0200001001120b080111dd89164f0808ab13",
         "4 080112100882897a180125000008412d0ad7a33b1a09e0a712b1ea01000100",
     ];
     assert_eq!(actual, expected);

@@ -3,6 +3,7 @@
 mod backups;
 mod bundles;
 mod clashes;
+mod convergence;
 mod rollouts;
 mod tables;
 

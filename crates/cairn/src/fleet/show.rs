@@ -147,17 +147,18 @@ impl ManifestView {
 
 pub fn show_manifest(directory: &Path, arguments: ShowArguments) -> Result<()> {
     let pages = arguments.source.read_pages(directory)?;
-    let view = ManifestView::new(&pages.to_manifest()?, pages.get_manifest_pages().get_number())?;
+    let view = ManifestView::new(&pages.to_manifest()?, pages.get_manifest_number())?;
     arguments.output.print_result(&view, ManifestView::format_text)
 }
 
 /// Returns one line for each difference that leads from `in_force` to the operator's directory.
 pub fn list_differences(operator: &Operator, in_force: &HeldPages) -> Result<Vec<String>> {
-    let mut changes = in_force.to_manifest()?.list_changes(operator.get_manifest());
+    let mut in_force = in_force.clone();
+    let mut changes = in_force.merge_manifest()?.list_changes(operator.get_manifest());
     if !in_force.get_superseded_pages().is_empty() {
         changes.push("replace the pages that were signed from an old backup".into());
     }
-    let manifest_numbers = [in_force.get_manifest_pages().get_number(), operator.get_manifest_number()];
+    let manifest_numbers = [in_force.get_manifest_number(), operator.get_manifest_number()];
     if changes.is_empty() && manifest_numbers[0] != manifest_numbers[1] {
         changes.push(format!(
             "replace manifest {} with {}, which has the same content",

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use cairn_client::{Client, FleetNode, Role, Status};
+use cairn_client::{Client, Role, Status};
 use cairn_model::record::Record;
 use cairn_node::config::Scope;
 use cairn_node::fleet::HeldPages;
@@ -19,27 +19,17 @@ const PUBLISH_BATCH_BYTES: usize = 4 << 20;
 const STALE_DIRECTORY_MESSAGE: &str =
     "nothing was published, because the operator's directory is out of date; run `cairn fleet pull`";
 
-/// Returns the records that the node applies, unverified, or `None` from the first release, which cannot list them.
-async fn fetch_records(client: &Client) -> Result<Option<Vec<Record>>> {
-    let texts = match client.list_records().await {
-        Err(error) if error.get_status() == Some(405) => return Ok(None),
-        result => result?.records,
-    };
-    let records = texts.iter().map(|text| Ok(Record::parse(hex::decode(text)?.into())?));
-    records.collect::<Result<_>>().map(Some)
-}
-
-/// Returns the records that the node applies, unverified.
+/// Returns the records that the node holds, unverified.
 pub async fn require_records(client: &Client) -> Result<Vec<Record>> {
-    fetch_records(client).await?.context("the node runs a release that cannot list its manifest and plan; upgrade it")
+    let texts = client.list_records().await?.records;
+    texts.iter().map(|text| Ok(Record::parse(hex::decode(text)?.into())?)).collect()
 }
 
 /// A node that may receive the operator's directory.
 pub struct Recipient<'a> {
     client: &'a Client,
     status: Status,
-    /// `None` for the first release.
-    pub in_force: Option<HeldPages>,
+    in_force: HeldPages,
 }
 
 impl<'a> Recipient<'a> {
@@ -49,27 +39,14 @@ impl<'a> Recipient<'a> {
         let status = client.get_status().await?;
         let name = &status.node;
         ensure!(status.role != Role::Robot, "node {name:?} is a robot, which relays no plans; publish at a station");
-        let in_force = fetch_records(client).await?.map(|records| operator.verify_pages(records)).transpose()?;
-        if let Some(in_force) = &in_force {
-            let is_revoked = |member: &MemberEntry| member.name == *name && member.revoked_from.is_some();
-            let is_readmitted = sends_manifest && !operator.get_manifest().members.iter().any(is_revoked);
-            ensure!(
-                is_readmitted || !in_force.to_manifest()?.members.iter().any(is_revoked),
-                "node {name:?} is revoked, so nothing would spread from it; publish at another station"
-            );
-            operator.check_descent(in_force).context(STALE_DIRECTORY_MESSAGE)?;
-        } else {
-            let is_later = status.manifest_number > operator.get_manifest_number()
-                || status.plan_number > operator.get_plan_number();
-            ensure!(
-                !is_later,
-                "nothing was published, because {name:?} has a later manifest or plan than the directory"
-            );
-            check_members(&client.get_fleet().await?.nodes, &operator.get_manifest().members)?;
-            eprintln!(
-                "warning: {name:?} runs the first release, so only its nodes and revocations were compared with the directory"
-            );
-        }
+        let in_force = operator.verify_pages(require_records(client).await?)?;
+        let is_revoked = |member: &MemberEntry| member.name == *name && member.revoked_from.is_some();
+        let is_readmitted = sends_manifest && !operator.get_manifest().members.iter().any(is_revoked);
+        ensure!(
+            is_readmitted || !in_force.to_manifest()?.members.iter().any(is_revoked),
+            "node {name:?} is revoked, so nothing would spread from it; publish at another station"
+        );
+        operator.check_descent(&in_force).context(STALE_DIRECTORY_MESSAGE)?;
         if status.open_links.is_empty() {
             eprintln!(
                 "note: {name:?} has no open link, so the rest of the fleet hears of this only at its next contact"
@@ -104,24 +81,6 @@ impl<'a> Recipient<'a> {
     }
 }
 
-/// Does the part of [`Operator::check_descent`] that the first release's API allows.
-fn check_members(in_force: &[FleetNode], members: &[MemberEntry]) -> Result<()> {
-    for (index, node) in in_force.iter().enumerate() {
-        let is_kept = members.get(index).is_some_and(|member| {
-            // A number shows that the operator has undone the revocation.
-            let is_readmitted = node.revoked && member.revoked_from.is_none() && member.revocation_number == 0;
-            member.name == node.name && !is_readmitted
-        });
-        ensure!(
-            is_kept,
-            "nothing was published, because the directory lacks the enrolment or revocation of {:?}; upgrade a station, \
-             and run `cairn fleet pull`",
-            node.name
-        );
-    }
-    Ok(())
-}
-
 /// Fails unless the `document` that is in force after a publication is the one that was sent.
 pub fn confirm_number(document: &str, sent_number: u64, number_in_force: u64) -> Result<()> {
     ensure!(
@@ -150,16 +109,14 @@ pub fn publish_directory(operator: &mut Operator, connection: &Connection) -> Re
         let (manifest_number, plan_number) = (operator.get_manifest_number(), operator.get_plan_number());
         confirm_number("manifest", manifest_number, status.manifest_number)?;
         confirm_number("plan", plan_number, status.plan_number)?;
-        if let Some(in_force) = &recipient.in_force {
-            let changes = super::show::list_differences(operator, in_force)?;
-            if changes.is_empty() {
-                let node = status.node;
-                return print_line(format!(
-                    "Manifest {manifest_number} and plan {plan_number} were already in force at {node:?}."
-                ));
-            }
-            print_lines(&changes)?;
+        let changes = super::show::list_differences(operator, &recipient.in_force)?;
+        if changes.is_empty() {
+            let node = status.node;
+            return print_line(format!(
+                "Manifest {manifest_number} and plan {plan_number} were already in force at {node:?}."
+            ));
         }
+        print_lines(&changes)?;
         print_line(format!("Published manifest {manifest_number} and plan {plan_number} at {:?}.", status.node))
     })
 }
@@ -170,7 +127,11 @@ pub fn pull_directory(directory: &Path, connection: &Connection) -> Result<()> {
         ensure!(status.role == Role::Station, "node {:?} is not a station, and has only part of the plan", status.node);
         Ok((status, require_records(client).await?))
     })?;
+    let partial_number = HeldPages::from_iter(records.clone()).find_partial_number();
     let (operator, report) = Operator::pull_records(directory, records)?;
+    if let Some(number) = partial_number {
+        eprintln!("warning: the station has only some pages of manifest {number}, so its areas were not pulled");
+    }
     // A repeat gives none of these warnings, so they precede all output that can fail.
     for name in &report.conflicting_names {
         eprintln!(
@@ -199,29 +160,4 @@ pub fn pull_directory(directory: &Path, connection: &Connection) -> Result<()> {
         print_lines(&report.unpublished_changes)?;
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn first_release_is_protected_from_a_backup_without_its_nodes_or_revocations() {
-        let node = serde_json::json!({"name": "rover", "role": "robot", "revoked": true});
-        let in_force = [serde_json::from_value(node).unwrap()];
-        let build_member = |name: &str, revoked_from, revocation_number| {
-            let mut member = MemberEntry::new(name.into(), cairn_model::fleet::Role::Robot, String::new());
-            (member.revoked_from, member.revocation_number) = (revoked_from, revocation_number);
-            vec![member]
-        };
-        for (members, is_accepted) in [
-            (build_member("rover", Some(0), 0), true),
-            (build_member("rover", None, 7), true),
-            (build_member("rover", None, 0), false),
-            (build_member("other", Some(0), 0), false),
-            (Vec::new(), false),
-        ] {
-            assert_eq!(check_members(&in_force, &members).is_ok(), is_accepted, "{members:?}");
-        }
-    }
 }

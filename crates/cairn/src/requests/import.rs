@@ -333,13 +333,14 @@ async fn import_findings<T: Send + 'static>(
 /// Fails unless the station afterwards has every change in `pages`.
 async fn offer_manifest(client: &Client, mut pages: HeldPages) -> Result<()> {
     pages.merge_manifest()?;
-    match client.publish_records(pages.iter().map(Record::as_bytes)).await {
+    let records = pages.list_applied_records();
+    match client.publish_records(records.iter().map(Record::as_bytes)).await {
         // The station's manifest is newer, or the two have diverged.
         Err(error) if error.get_status() == Some(409) => {}
         result => return Ok(result?),
     }
     let in_force = HeldPages::from_iter(require_records(client).await?);
-    let merged: HeldPages = in_force.iter().chain(pages.iter()).cloned().collect();
+    let merged: HeldPages = in_force.iter().chain(&records).cloned().collect();
     let changes = in_force.to_manifest()?.list_changes(&merged.to_manifest()?);
     ensure!(
         changes.is_empty(),

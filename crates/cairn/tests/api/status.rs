@@ -69,22 +69,24 @@ async fn published_plan_and_retraction_take_effect() {
 }
 
 #[tokio::test]
-async fn metrics_show_a_missing_page_that_the_manifest_number_hides() {
+async fn manifest_number_changes_with_the_last_page_and_the_version_sum_with_each() {
     let mut node = TestNode::start_with(Role::Station, |_| {});
     let (client, previous_pages) = (node.build_client(Scope::Admin), node.operator.list_records());
+    let previous_number = node.operator.get_manifest_number();
     node.operator.retract_ids(&[[1; 32]]).unwrap();
     node.operator.set_address("remote", "127.0.0.1:10".parse().unwrap()).unwrap();
-    let mut sums = Vec::new();
-    // The page of members, which travels first, has the higher version.
+    let (mut numbers, mut sums) = (Vec::new(), Vec::new());
+    // The root, then the page of members, which has the same version, and then the retractions.
     for page in node.operator.list_records().iter().filter(|page| !previous_pages.contains(page)) {
         client.publish_records([page.as_bytes()]).await.unwrap();
-        assert_eq!(client.get_status().await.unwrap().manifest_number, node.operator.get_manifest_number());
+        numbers.push(client.get_status().await.unwrap().manifest_number);
         let metrics = node.build_request("GET", "/metrics").send().await.unwrap().text().await.unwrap();
         let line = metrics.lines().find(|line| line.starts_with("cairn_fleet_manifest_version_sum{node=\"local\""));
         sums.push(line.expect("the metric of the pages").rsplit_once(' ').unwrap().1.parse::<f64>().unwrap() as u64);
     }
+    assert_eq!(numbers, [previous_number, previous_number, node.operator.get_manifest_number()]);
     let expected_sum: u64 = node.operator.list_manifest_records().iter().map(|page| page.version).sum();
-    assert!(sums.len() == 2 && sums[0] < expected_sum && sums[1] == expected_sum, "{sums:?} of {expected_sum}");
+    assert!(sums.is_sorted_by(|left, right| left < right) && sums[2] == expected_sum, "{sums:?} of {expected_sum}");
 }
 
 #[tokio::test]

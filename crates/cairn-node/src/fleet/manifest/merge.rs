@@ -34,23 +34,29 @@ impl Precedence {
     }
 }
 
-/// An index that a manifest and a superseded page give to different nodes or kinds, with the states of both entries.
-struct IndexClash {
-    index: u32,
-    own: Publication,
-    other: Publication,
-}
+/// By node index: the entries that [`Manifest::merge_page`] has merged, as their pages have them.
+///
+/// A clash makes the merge of members depend on its inputs' order, and an entry that adds nothing today could tip a clash that
+/// appears later. So an entry is left out if one earlier entry has all that it adds, which no further page can change.
+#[derive(Default)]
+pub struct MergedMembers(HashMap<usize, Vec<MemberEntry>>);
 
-impl IndexClash {
-    fn is_contested(&self) -> bool {
-        !self.other.is_relayed_beside(self.own)
+impl MergedMembers {
+    /// Returns false, and does not insert `entry`, if an earlier one includes it. `first` is that of the current pages.
+    fn insert_entry(&mut self, index: usize, first: Option<&MemberEntry>, entry: &MemberEntry) -> bool {
+        let earlier = self.0.entry(index).or_insert_with(|| first.into_iter().cloned().collect());
+        let is_new = earlier.iter().all(|other| other.clone().merge_entry(entry.clone(), Precedence::Own));
+        earlier.extend(is_new.then(|| entry.clone()));
+        is_new
     }
 }
 
 impl Manifest {
     /// Adds the entries and the later values of `in_force`, which also wins where the change numbers do not decide.
     pub fn merge_manifest(&mut self, in_force: &Self) {
-        self.merge_members(0, in_force.members.clone(), Precedence::Other);
+        for (index, entry) in in_force.members.iter().cloned().enumerate() {
+            self.merge_member(index, entry, Precedence::Other);
+        }
         self.settings.merge_settings(in_force.settings.clone(), Precedence::Other);
         self.merge_retractions(in_force.retractions.iter().cloned(), Precedence::Other);
     }
@@ -58,12 +64,12 @@ impl Manifest {
     /// Adds the entries and the later values of a superseded `page`, and returns whether there were any. Pages of members
     /// must be merged in the order of their indexes. Where both have given one node index to different nodes, a page of
     /// members wins, unless its node [yields](Publication::yields_to).
-    pub fn merge_page(&mut self, page: &Record) -> Result<bool> {
+    pub(in crate::fleet) fn merge_page(&mut self, page: &Record, merged: &mut MergedMembers) -> Result<bool> {
         let precedence = Precedence::Own;
         Ok(match Section::from_key(page.key) {
             Some(Section::Members) => {
                 let first_index = usize::from(get_page_index(page.key)) * MEMBERS_PER_PAGE;
-                self.merge_members(first_index, ListPage::decode(page.body())?.entries, precedence)
+                self.merge_members(first_index, ListPage::decode(page.body())?.entries, true, merged)
             }
             Some(Section::Settings) => self.settings.merge_settings(SettingsPage::decode(page.body())?, precedence),
             Some(Section::Retractions) => {
@@ -71,93 +77,48 @@ impl Manifest {
                 self.merge_retractions(entries.into_iter().map(RetractionEntry::into_retraction), precedence)
             }
             Some(Section::Revocations) => {
-                let (index, entry) = (usize::from(get_page_index(page.key)), MemberEntry::decode(page.body())?);
-                match self.members.get_mut(index).filter(|member| member.name != entry.name) {
-                    // Such a page reaches every node even if it never was in force, so it takes no index from its owner.
-                    Some(member) => member.displace_node(entry),
-                    None => self.merge_members(index, vec![entry], precedence),
-                }
+                // Such a page reaches every node even if it never was in force, so it takes no index from another name.
+                self.merge_members(
+                    get_page_index(page.key).into(),
+                    vec![MemberEntry::decode(page.body())?],
+                    false,
+                    merged,
+                )
             }
             _ => false,
         })
     }
 
-    /// Returns the indexes that `page`, if it is a page of members, gives to other nodes than this manifest does, and whose
-    /// [`Publication`] does not tell which is in service.
-    pub fn list_contested_indexes(&self, page: &Record) -> Vec<u32> {
-        let is_members_page = Section::from_key(page.key) == Some(Section::Members);
-        let clashes = self.list_clashes(page).into_iter();
-        clashes.filter(|clash| is_members_page && clash.is_contested()).map(|clash| clash.index).collect()
-    }
-
-    /// Returns whether `page` has a node or kind that [yields](Publication::yields_to) its index to one of this manifest.
-    pub fn has_yielding_entry(&self, page: &Record) -> bool {
-        self.list_clashes(page).iter().any(|clash| clash.other.yields_to(clash.own))
-    }
-
-    fn list_clashes(&self, page: &Record) -> Vec<IndexClash> {
-        match Section::from_key(page.key) {
-            Some(Section::Members) => {
-                let entries: Vec<MemberEntry> = ListPage::decode(page.body()).unwrap_or_default().entries;
-                let members =
-                    self.members.iter().zip(0..).skip(usize::from(get_page_index(page.key)) * MEMBERS_PER_PAGE);
-                let pairs = members.zip(&entries).filter(|((own, _), other)| own.is_other_node(other));
-                pairs
-                    .map(|((own, index), other)| IndexClash {
-                        index,
-                        own: own.publication(),
-                        other: other.publication(),
-                    })
-                    .collect()
-            }
-            Some(Section::Settings) => {
-                let entries = SettingsPage::decode(page.body()).unwrap_or_default().kinds;
-                let pairs = self
-                    .settings
-                    .kinds
-                    .iter()
-                    .zip(0..)
-                    .zip(&entries)
-                    .filter(|((own, _), other)| own.name != other.name);
-                pairs
-                    .map(|((own, index), other)| IndexClash {
-                        index,
-                        own: own.publication(),
-                        other: other.publication(),
-                    })
-                    .collect()
-            }
-            _ => Vec::new(),
-        }
-    }
-
-    /// Returns whether `page` contests the index of a node or kind, as in [`Self::list_contested_indexes`], or retracts a
-    /// period that names its source only by one of `contested_indexes`.
-    pub fn has_index_clash(&self, page: &Record, contested_indexes: &[u32]) -> bool {
-        match Section::from_key(page.key) {
-            Some(Section::Retractions) => ListPage::<RetractionEntry>::decode(page.body()).is_ok_and(|list| {
-                let mut periods = list.entries.iter().filter(|entry| entry.start_at < entry.end_at);
-                periods.any(|entry| entry.source_name.is_empty() && contested_indexes.contains(&entry.source))
-            }),
-            _ => self.list_clashes(page).iter().any(IndexClash::is_contested),
-        }
-    }
-
-    fn merge_members(&mut self, first_index: usize, entries: Vec<MemberEntry>, precedence: Precedence) -> bool {
+    fn merge_members(
+        &mut self,
+        first_index: usize,
+        entries: Vec<MemberEntry>,
+        may_take_index: bool,
+        merged: &mut MergedMembers,
+    ) -> bool {
         if first_index > self.members.len() {
             // An earlier page is still to arrive. Until it does, this one may have members that the manifest lacks.
             return true;
         }
-        let mut is_changed = false;
+        let mut is_needed = false;
         for (entry, index) in entries.into_iter().zip(first_index..) {
-            if let Some(member) = self.members.get_mut(index) {
-                is_changed |= member.merge_entry(entry, precedence);
-            } else {
-                self.members.push(entry);
-                is_changed = true;
+            if merged.insert_entry(index, self.members.get(index), &entry) {
+                is_needed = true;
+                match self.members.get_mut(index).filter(|member| !may_take_index && member.name != entry.name) {
+                    Some(member) => member.displace_node(entry),
+                    None => self.merge_member(index, entry, Precedence::Own),
+                }
             }
         }
-        is_changed
+        is_needed
+    }
+
+    /// `index` is at most the number of members.
+    fn merge_member(&mut self, index: usize, entry: MemberEntry, precedence: Precedence) {
+        match self.members.get_mut(index) {
+            Some(member) => _ = member.merge_entry(entry, precedence),
+            None => self.members.push(entry),
+        }
     }
 
     fn merge_retractions(&mut self, others: impl Iterator<Item = Retraction>, precedence: Precedence) -> bool {
@@ -172,12 +133,8 @@ impl Manifest {
                 {
                     *own = other;
                 }
-                Some(own) => {
-                    if precedence == Precedence::Other && own.is_undone == other.is_undone {
-                        own.change_number = own.change_number.max(other.change_number);
-                    }
-                    continue;
-                }
+                Some(own) if own.change_number < other.change_number => own.change_number = other.change_number,
+                Some(_) => continue,
             }
             is_changed = true;
         }
@@ -223,8 +180,9 @@ impl SettingsPage {
                     *own = KindEntry { publication: own.publication, ..entry.clone() };
                     is_changed = true;
                 }
-                Some(own) if precedence == Precedence::Other && own.has_same_values(entry) => {
-                    own.change_number = own.change_number.max(entry.change_number);
+                Some(own) if own.change_number < entry.change_number => {
+                    own.change_number = entry.change_number;
+                    is_changed = true;
                 }
                 Some(_) => {}
             }
@@ -244,13 +202,10 @@ impl MemberEntry {
         self.name != other.name || !other.keys.iter().any(|key| self.keys.contains(key))
     }
 
-    /// Makes the keys of `loser` replaced keys of this node: they open no link, and what they signed stays valid. Returns
-    /// whether that is a change.
-    fn displace_node(&mut self, loser: Self) -> bool {
-        let previous = self.clone();
+    /// Makes the keys of `loser` replaced keys of this node: they open no link, and what they signed stays valid.
+    fn displace_node(&mut self, loser: Self) {
         self.add_displaced(&loser);
         self.add_replaced_keys(loser.keys);
-        *self != previous
     }
 
     fn merge_entry(&mut self, other: Self, precedence: Precedence) -> bool {
@@ -265,9 +220,7 @@ impl MemberEntry {
         }
         self.add_displaced(&other);
         self.set_publication(self.publication().merge_state(other.publication()));
-        if precedence == Precedence::Other {
-            self.merge_change_numbers(&other);
-        }
+        self.merge_change_numbers(&other);
         let is_key_later = if self.key_number == 0 && other.key_number == 0 {
             // The first release only appends keys, so the longer list is the later one.
             !has_all_keys
@@ -295,15 +248,11 @@ impl MemberEntry {
             self.revoked_from = other.revoked_from;
             self.revocation_number = other.revocation_number;
         }
-        let is_changed = *self != previous;
-        if self.revoked_from.is_none() && other.revoked_from.is_none() {
-            // A backup from before a revocation must not hide its undo, whose number a station has to confirm.
-            self.revocation_number = self.revocation_number.max(other.revocation_number);
-        }
-        is_changed
+        *self != previous
     }
 
-    /// Takes the numbers of the changes by which `other` has returned to this entry's values.
+    /// Takes the numbers of the changes by which `other` has returned to this entry's values. Without them, a page with the
+    /// value in between would win.
     fn merge_change_numbers(&mut self, other: &Self) {
         for (is_equal, number, other_number) in [
             (self.keys.last() == other.keys.last(), &mut self.key_number, other.key_number),

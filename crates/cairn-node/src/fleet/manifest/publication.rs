@@ -28,12 +28,6 @@ impl Publication {
     pub fn yields_to(self, other: Self) -> bool {
         self == Self::Pending && matches!(other, Self::Unknown | Self::Published)
     }
-
-    /// Returns whether an entry in this state, in a superseded page, can spread although the current page gives its index to
-    /// one in state `current`. Otherwise it would take the index without evidence that it ever was in force.
-    pub fn is_relayed_beside(self, current: Self) -> bool {
-        self == Self::Published || self.yields_to(current) || current.yields_to(self)
-    }
 }
 
 impl Manifest {
