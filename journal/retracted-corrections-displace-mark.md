@@ -13,19 +13,19 @@ was rejected, because a retraction can come after the eviction.
 A node therefore keeps 2,048 further corrections, shared by all observations. Beyond those it forgets retracted ones first, and then those with
 the least time between their neighbours. So a correction between two floods keeps its mark, as do the ends of each flood.
 
-**Still open.** Beyond that limit, the operator can later retract every correction that the node has kept, and spare one that it has forgotten.
-The observation then counts as current until the node fetches that header again. No bounded choice avoids it, because any correction
-can turn out to be the only one that is not retracted. Without a bound, a robot that puts corrections in a loop would fill every disk.
-`each_of_a_run_of_three_thousand_deleted_corrections_keeps_its_mark` is expected to fail.
-A node forgets only a correction whose header it lacks, and that [limits its claims of every kind](correction-of-other-kind-escapes-claim.md).
-So the answer says `lacks_history` until the header returns. A scan has no claim, and only its `known.since` rises.
+**Third fix.** Beyond that limit, the operator can retract every correction that the node has kept, and spare one that it has forgotten. On real processes, a hole with
+2,200 corrections then looked current, and only `lacks_history` hinted at it. No bounded choice of marks avoids that, because any correction can turn out to be the only one that is not retracted.
+So the store keeps the range of capture times of the marks that it drops, one row for each observation and source. Until retracted periods cover that range, or the source is revoked,
+the entry has `has_unknown_corrections`. It stays among the current ones, so a faulty robot hides no hazard, and it fails the check, so no robot relies on it. A scan with the flag hides and covers nothing.
+A change of these rows resets all watches, which is simpler than logging their earlier values, and happens only during such a flood.
 
 | Rejected | Why |
 | --- | --- |
 | Keeping a mark whenever some corrections are forgotten | The forgotten ones are usually retracted too. A faulty robot would then have withdrawn a hazard for good. |
+| Only the latest 16 marks and the range | It is less code, but a valid correction before a retracted flood would give the flag, and stop robots, where it now gives its id. |
 | Evicting the observation with its corrections | A faulty robot could delete any hazard from the others' answers, and a robot cannot evict its unsaved ones. |
 
 **Tests.** `a_deleted_correction_between_sixteen_retracted_ones_keeps_its_mark`, `runs_of_corrections_displace_no_mark_from_before_between_or_after_them`
-and `retracted_corrections_displace_no_mark_from_among_them` in `crates/cairn-store/tests/store/area_scans.rs`.
+and `retracted_corrections_displace_no_mark_from_among_them` in `crates/cairn-store/tests/store/area_scans.rs`, and `tests/cases/forgotten_correction_looks_current.py`.
 
 **Cost.** An estimated 250 KB of the index at the limit, and a longer `superseded_by`.

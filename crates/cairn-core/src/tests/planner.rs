@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use cairn_model::alias::{AliasSet, SEQUENCE_LIMIT};
 
+use cairn_model::fleet::{Fleet, UnconfirmedSource};
 use cairn_model::grid::{CellMask, Coverage, Position, Region, compute_coverage};
 use cairn_model::item::Item;
 use cairn_model::record_body::Demand;
@@ -49,7 +50,11 @@ pub fn create_scans(scans: &[(f64, f64, f32, u32)]) -> Vec<Arc<Item>> {
 
 /// Returns the sequences selected, an hour after its forecast, for a robot that holds `held` and demands all the ground.
 fn select_sequences(scans: &[(f64, f64, f32, u32)], held: &[usize], budget_bytes: u64) -> Vec<u32> {
-    let (config, items) = (create_config(STATION, create_fleet()), create_scans(scans));
+    select_in_fleet(create_fleet(), &create_scans(scans), held, budget_bytes)
+}
+
+fn select_in_fleet(fleet: Arc<Fleet>, items: &[Arc<Item>], held: &[usize], budget_bytes: u64) -> Vec<u32> {
+    let config = create_config(STATION, fleet);
     let region: Region = items.iter().flat_map(|item| item.cells.iter()).collect();
     let target = Target {
         area: None,
@@ -60,7 +65,7 @@ fn select_sequences(scans: &[(f64, f64, f32, u32)], held: &[usize], budget_bytes
     };
     let robot_index = TileIndex::from_items(held.iter().map(|index| &items[*index]), &config.fleet);
     let forecast = build_forecast(&[target], &robot_index, &config.fleet, usize::MAX, START);
-    let index = TileIndex::from_items(&items, &config.fleet);
+    let index = TileIndex::from_items(items, &config.fleet);
     let demand = Demand { issued_at: START, forecast: forecast.encode_to_vec().into(), ..Default::default() };
     let forecast = RobotDemand::new(&demand, &config.fleet);
     let mut builder = SelectionBuilder::for_receiver(&config, START + 3_600_000, &index, budget_bytes);
@@ -110,6 +115,23 @@ fn forecast_excludes_held_and_beaten_items_across_tiles() {
         [(0.0, 3000.0, 0.6, 100), (500.0, 100.0, 0.5, 10), (2500.0, 100.0, 0.9, 10), (0.0, 4000.0, 0.3, 60_000)];
     assert_eq!(select_sequences(&scans, &[0], u64::MAX), [2, 3]);
     assert_eq!(select_sequences(&scans, &[0, 2, 3], u64::MAX), [0_u32; 0]);
+}
+
+#[test]
+fn an_unconfirmed_scan_displaces_no_other_and_goes_only_where_none_covers_the_ground() {
+    let mut scans = vec![(0.0, 100.0, 0.1, 500), (0.0, 100.0, 1.0, 100), (2000.0, 100.0, 1.0, 100)];
+    // Enough to prune the tile.
+    scans.extend([scans[1]; 200]);
+    let mut items = create_scans(&scans);
+    Arc::make_mut(&mut items[0]).id_prefix = 1;
+    assert_eq!(select_in_fleet(create_fleet(), &items, &[1], u64::MAX), [2]);
+
+    let mut fleet = Fleet::clone(&create_fleet());
+    let (node, confirmed_id_prefixes) = (items[0].alias.stream.source(), [1].into());
+    fleet.retractions.unconfirmed_sources.push(UnconfirmedSource { node, contested_name: None, confirmed_id_prefixes });
+    for held in [&[][..], &[1]] {
+        assert_eq!(select_in_fleet(fleet.clone().into(), &items, held, u64::MAX), [0, 2], "held {held:?}");
+    }
 }
 
 #[test]
