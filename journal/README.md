@@ -388,6 +388,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [An origin that heard late of an outage kept custody for ten minutes](returned-copy-waits-for-demand.md)
 - [A revised plan cleared or hid alerts](revision-clears-alerts.md)
 - [A revised plan overbooked a station's only antenna](revision-overbooks-antenna.md)
+- [A stolen robot's backdated corrections survived its revocation](revoked-robot-hides-others.md)
 - [The guard on revoking a robot's only peer counted unusable contacts](revocation-guard-unusable-contacts.md)
 - [A robot's pass carried copies that every station had](robot-passes-carry-replicated-copies.md)
 - [Relaying through a robot stopped after 1,024 observations](robot-relay-stops-at-stock-count.md)
