@@ -11,9 +11,8 @@ A plan states its number of pages, so `plan_number` is 1 less until all have arr
 
 **Rejected.** A signed list of the pages. The operator's `cairn` of 0.3.0 refuses a directory with an unknown section.
 
-**Tests.** `metrics_show_a_missing_page_that_the_manifest_number_hides`, `node_reports_the_number_of_a_plan_only_with_its_last_page`, and a case in `tests/alerts_test.yml`.
+**Tests.** `manifest_number_changes_with_the_last_page_and_the_version_sum_with_each`, `node_reports_the_number_of_a_plan_only_with_its_last_page`, and a case in `tests/alerts_test.yml`.
 
 **Cost.** About 7 bytes per report. Nodes of 0.3.0 are judged only by their numbers. `manifest_number` itself still rises with the first page.
 
-**Open.** The core's tester, a model, saw a robot list a retracted id for 3 s under the newest number. Reporting the number only with the last page needs the rejected list of pages.
-`tests/cases/partial_manifest_is_reported_whole.py` is expected to fail.
+**Superseded.** The core's tester, a model, saw a robot list a retracted id for 3 s under the newest number. A [signed root](manifest-root.md) now lists the pages, and the sum serves only nodes of 0.4.0.

@@ -8,9 +8,6 @@ Found by a developer, a model, while fixing [the other pages](clash-withholds-re
 
 **Fix.** Entries are [marked as pending or published](unpublished-robot-enrols-itself.md). A clashing page is relayed if its entry is published, or if exactly one of the two is pending, which then loses on every node.
 
-**Not fixed.** The page still waits if both entries are pending, or if a release up to 0.3.0 added its entry and the other is not pending. The same two pages then result whichever of the two is in service, so relaying could lock that one out everywhere.
-Relaying only its other changes, in a message that takes no index, has not been tried.
-
-**Tests.** In `cairn-operator/tests/operator/backups.rs`: `node_gets_a_missed_kind_or_enrolment_whose_index_is_contested`, and `node_gets_a_missed_page_whose_contested_index_neither_copy_has_published`, which is expected to fail.
+**Superseded.** The page still waited if both entries were pending. Now [every needed page is relayed](manifest-as-function-of-pages.md).
 
 **Cost.** An abandoned bundle's page reaches the stations, which warn, and refuse the next publication until a pull.

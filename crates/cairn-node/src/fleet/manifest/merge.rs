@@ -38,6 +38,7 @@ impl Precedence {
 ///
 /// A clash makes the merge of members depend on its inputs' order, and an entry that adds nothing today could tip a clash that
 /// appears later. So an entry is left out if one earlier entry has all that it adds, which no further page can change.
+/// The exception is a node that regains its index through a third copy, because a displaced entry keeps only keys and a cutoff.
 #[derive(Default)]
 pub struct MergedMembers(HashMap<usize, Vec<MemberEntry>>);
 
