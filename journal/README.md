@@ -81,6 +81,8 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 ## Operations
 
 - [The manifest and plans as self-contained pages](manifest-and-plans.md). Partly superseded by [operator-mistakes](operator-mistakes.md).
+- [A signed root lists the manifest's pages](manifest-root.md)
+- [Every page that changes the manifest is relayed](manifest-as-function-of-pages.md)
 - [Operators' mistakes](operator-mistakes.md)
 - [Revising a contact plan](plan-revision.md)
 - [Watching a fleet from its stations](monitoring.md)
