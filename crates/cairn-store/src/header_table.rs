@@ -51,7 +51,7 @@ impl Insertion<'_> {
         let entry = HeaderEntry::from_envelope(envelope, self.fleet).ok_or("its kind is not in the manifest");
         if let Some(entry) = self.check_result(entry) {
             self.blocks.entry(BlockKey::from_alias(entry.alias)).or_default().headers.push(entry);
-            self.rows.push(HeaderRows::new(entry, envelope, self.fleet));
+            self.rows.push(HeaderRows::new(entry.zone, envelope, self.fleet));
         }
     }
 

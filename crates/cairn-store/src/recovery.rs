@@ -269,7 +269,7 @@ impl<'a> Recovery<'a> {
         self.index.advance_generation_to_clock();
         self.index.commit_change(Durability::Synced, |change| {
             change.start_epoch()?;
-            salvage.restore_tables(change)
+            salvage.restore_tables(change, &self.config.fleet)
         })?;
         self.empty_log_if_full()?;
         self.salvaged_custody = salvage.get_custody();

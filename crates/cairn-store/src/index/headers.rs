@@ -9,8 +9,9 @@ use cairn_model::alias::Alias;
 use cairn_model::completeness::CompletenessMarks;
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::Fleet;
-use cairn_model::header_block::{BlockKey, HeaderBlock, HeaderEntry};
+use cairn_model::header_block::{BlockKey, HeaderBlock};
 use cairn_model::header_storage::RestoredHeaders;
+use cairn_model::zone::Zone;
 use prost::Message as _;
 use rusqlite::{Connection, OptionalExtension, params};
 
@@ -24,7 +25,9 @@ use crate::removal_log::{Removal, RemovalLog};
 
 /// The rows of one header. They are computed before the write, so that the store's thread only inserts them.
 pub struct HeaderRows {
-    entry: HeaderEntry,
+    alias: Alias,
+    zone: Zone,
+    captured_at: Timestamp,
     id_prefix: u64,
     kind: String,
     envelope: Bytes,
@@ -32,10 +35,12 @@ pub struct HeaderRows {
 }
 
 impl HeaderRows {
-    pub fn new(entry: HeaderEntry, envelope: &Envelope, fleet: &Fleet) -> Self {
+    pub fn new(zone: Zone, envelope: &Envelope, fleet: &Fleet) -> Self {
         let metadata = &envelope.header().metadata;
         Self {
-            entry,
+            alias: envelope.alias(),
+            zone,
+            captured_at: metadata.captured_at,
             id_prefix: envelope.id().to_prefix(),
             kind: metadata.kind.clone(),
             envelope: envelope.as_bytes().clone(),
@@ -103,8 +108,9 @@ pub fn apply_header_change(
     Ok(written.into_iter().collect())
 }
 
-fn insert_header(index: &mut IndexChange, rows: &HeaderRows) -> Result<()> {
-    let HeaderEntry { alias, zone, captured_at, .. } = rows.entry;
+/// The caller lists the header in its block.
+pub fn insert_header(index: &mut IndexChange, rows: &HeaderRows) -> Result<()> {
+    let HeaderRows { alias, zone, captured_at, .. } = *rows;
     let arrival = index.state.generation + 1;
     let sql = "INSERT OR IGNORE INTO headers VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)";
     let values = params![

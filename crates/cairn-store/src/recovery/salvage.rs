@@ -1,10 +1,13 @@
-//! What a rebuild takes from a damaged index: the control records, the custody, and the records to find again.
+//! What a rebuild takes from a damaged index: the control records, the custody, the records to find again, and a
+//! station's pending headers.
 //!
 //! It is kept in the file `rebuild` from before the index is deleted until the new one is complete. A start that finds
 //! the file begins the rebuild again, so a crash during a rebuild loses nothing.
 //!
 //! A media error does not show that the index is damaged. The opening fails, until the error has lasted for
 //! [`UNREADABLE_INDEX_TIMEOUT`].
+
+mod pending_headers;
 
 use std::fs;
 use std::io;
@@ -13,10 +16,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cairn_model::alias::{Alias, AliasSet, EncodedAliasSet, StreamId};
+use cairn_model::fleet::Fleet;
 use cairn_model::storage::LostPayload;
 use prost::Message;
 use rusqlite::Connection;
 
+use self::pending_headers::{SalvagedBlock, read_pending_blocks, restore_pending_blocks};
 use super::probe::find_rows_beyond_files;
 use crate::directory::{
     DAMAGED_GENERATION, Directory, read_generation, read_segment_count, remove_if_present, sync_directory,
@@ -113,6 +118,8 @@ pub struct Salvage {
     /// The old index had every synced commit, and each read of its rows succeeded. So each lost sole copy has a name.
     #[prost(bool, tag = "6")]
     pub is_complete: bool,
+    #[prost(message, repeated, tag = "7")]
+    pending_blocks: Vec<SalvagedBlock>,
 }
 
 pub fn is_rebuild_unfinished(directory: &Path) -> io::Result<bool> {
@@ -209,6 +216,11 @@ impl Salvage {
             salvage.custody =
                 skipped.skip_error(read_alias_set(connection, "custody")).map(|custody| custody.to_encoded());
         }
+        if let Ok(connection) = &connection
+            && directory.profile.is_archive
+        {
+            salvage.pending_blocks = read_pending_blocks(connection, &directory.path);
+        }
         match connection.as_ref().map_err(Clone::clone).and_then(|it| salvage.add_absent_records(it, records)) {
             Err(error) if error.is_index_damage() => {
                 skipped.record_error(error);
@@ -289,7 +301,8 @@ impl Salvage {
     }
 
     /// Fills an empty index. Indexing a whole payload then removes its loss.
-    pub fn restore_tables(&self, change: &IndexChange) -> Result<()> {
+    pub fn restore_tables(&self, change: &mut IndexChange, fleet: &Fleet) -> Result<()> {
+        restore_pending_blocks(&self.pending_blocks, change, fleet)?;
         self.entries.iter().try_for_each(|entry| change.set_entry(&entry.key, Some(&entry.value)))?;
         self.absent_ranges.iter().try_for_each(|range| insert_damaged_range(change.connection, &range.into()))?;
         for copy in &self.sole_copies {

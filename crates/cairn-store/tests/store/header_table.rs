@@ -14,7 +14,7 @@ use cairn_model::item::CHUNK_BYTES;
 use cairn_model::observation::Metadata;
 use cairn_model::transfer::TransferClass;
 use cairn_model::value::Kind;
-use cairn_store::Store;
+use cairn_store::{Store, repair_directory};
 use prost::Message as _;
 
 use crate::support::*;
@@ -295,6 +295,36 @@ fn a_group_and_its_summaries_cross_two_relays_without_their_payloads() {
 
     delete_header_block(&receiver, 0);
     assert_eq!(count_summaries(&receiver), 0);
+}
+
+#[test]
+fn a_rebuild_keeps_the_pending_headers_of_a_station_with_their_signatures() {
+    let (origin_disk, peer_disk, mut disk) = (Disk::new(SATELLITE), Disk::new(SATELLITE), Disk::new(STATION));
+    let (origin, station) = (open_store(&origin_disk), open_store(&disk));
+    // The first block has a group, a summary and an archived header. The third has only an archived header.
+    let samples =
+        [Sample::new(0, 100), Sample::new(1, 100), create_scan(2), Sample::new(64, 100), Sample::new(128, 100)];
+    sign_group(&origin, &samples);
+    for (sequence, bits) in [(0, 0b111), (64, 1), (128, 1)] {
+        relay_block(&origin, &station, get_key(sequence).to_word(bits));
+    }
+    [0, 4].iter().for_each(|index| _ = receive_sample(&station, &samples[*index]).unwrap());
+    drop(station);
+
+    // The manifest of a bundle can lack a kind that the node has received later.
+    let fleet = disk.config.fleet.clone();
+    Arc::make_mut(&mut disk.config.fleet).model.kinds.clear();
+    repair_directory(&disk.config, true).unwrap();
+    disk.config.fleet = fleet;
+    let (station, restored) = disk.restore_store();
+    let words = Vec::from_iter(restored.headers.blocks.iter().map(|(key, block)| key.to_word(block.get_member_bits())));
+    assert_eq!(words, [get_key(0).to_word(0b11), get_key(64).to_word(1)]);
+    assert_eq!(station.find_aliases(samples[1].envelope.id()).unwrap(), create_set([1]));
+    let peer = open_store(&peer_disk);
+    for word in words {
+        let (written, _) = relay_block(&station, &peer, word);
+        assert_eq!((written.headers, written.has_rejections), (vec![word], false));
+    }
 }
 
 #[test]
