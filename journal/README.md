@@ -46,6 +46,9 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [Footprints decide: redundancy, shares, repeats and wide footprints](ground-cover.md)
 - [Watches that equal a new query](watches.md)
 - [The check of an answer, and the ROS 2 package](navigation-clients.md)
+- [One process publishes the ROS mask, under a lease](ros-mask-server.md)
+- [What stays open when the ROS bridge's check fails](ros-retreat.md)
+- [The georeference of stored ROS messages](ros-georeference.md)
 - [Payloads that add no value, and the area that a robot is in](payload-requests.md)
 - [Decisions in the HTTP API](http-api.md)
 - [Close the connection that uses its share least](slow-clients.md)

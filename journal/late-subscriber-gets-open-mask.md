@@ -12,5 +12,5 @@ Suspected by a tester of the watchdog, and shown on real processes by the tester
 
 **Cost.** Five masks of 4 KB a second during a hang.
 
-**Still open.** Those 0.2 s. Only a single publisher would remove them, so the watchdog would have to relay every mask, and its own hang would then leave the mask open.
-`test_a_subscriber_that_starts_during_a_hang_gets_no_open_mask` is expected to fail.
+**Left open until [the mask server](ros-mask-server.md).** Those 0.2 s. Only a single publisher would remove them, so the watchdog would have to relay every mask, and its own hang would then leave the mask open.
+`test_a_subscriber_that_starts_during_a_hang_gets_no_open_mask` was expected to fail.

@@ -12,6 +12,6 @@ between its announcement timer and the message that the bridge had left. In a se
 **Cost and limits.** If a subscriber dies or leaves just as the bridge stops, the watchdog stays for a minute, and a service manager may wait for it. A subscriber that is silent for longer,
 or that the middleware had dropped before the stop, keeps its mask; only the stale diagnostics show that.
 
-**Still open.** A tester of the fix, a model, showed the dropped subscriber on real processes, with a pause from 25 s before the stop. The bridge cannot tell it from one that has exited.
+**Left open until [the mask server](ros-mask-server.md).** A tester of the fix, a model, showed the dropped subscriber on real processes, with a pause from 25 s before the stop. The bridge cannot tell it from one that has exited.
 Waiting for every recent subscriber would keep the watchdog for a minute after each ordinary shutdown, and a longer pause would still outlast it.
-`test_the_watchdog_waits_for_a_subscriber_that_was_dropped_before_a_stop` is expected to fail.
+`test_the_watchdog_waits_for_a_subscriber_that_was_dropped_before_a_stop` was expected to fail.

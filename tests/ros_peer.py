@@ -1,7 +1,7 @@
 """The rest of a robot's ROS graph, for test_ros.py. It answers each line of JSON on standard input with one line.
 
-A request may set the `fix`, and publish a `path`, a `hole`, `holes`, an `outline`, a `note` or a `reading`. The reply
-has the last mask and diagnostics, and the costs at the points of `probes`.
+A request may set the `fix`, and publish a `path`, a `hole`, `holes`, an `outline`, a `note`, a `pose` or a `reading`.
+The reply has the last mask, heartbeat and diagnostics, and the costs at the points of `probes`.
 """
 
 import json
@@ -15,7 +15,7 @@ import rclpy
 from builtin_interfaces.msg import Time
 from diagnostic_msgs.msg import DiagnosticArray, DiagnosticStatus
 from geometry_msgs.msg import Point, Point32, PointStamped, Polygon, PolygonStamped, Pose, PoseStamped
-from nav_msgs.msg import OccupancyGrid, Path
+from nav_msgs.msg import OccupancyGrid, Odometry, Path
 from rclpy.qos import DurabilityPolicy, QoSProfile
 from sensor_msgs.msg import NavSatFix, NavSatStatus, Range
 from std_msgs.msg import Header, String
@@ -47,7 +47,10 @@ def main() -> None:
     def handle_mask(mask: OccupancyGrid) -> None:
         masks[:] = [mask]
         state.update(describe_mask(mask), mask_count=state.get("mask_count", 0) + 1)
-        state["seen_frames"] = sorted({*state.get("seen_frames", []), mask.header.frame_id})
+
+    def handle_heartbeat(header: Header) -> None:
+        state["heartbeat_count"] = state.get("heartbeat_count", 0) + 1
+        state["is_mask_confirmed"] = bool(masks) and header == masks[0].header
 
     def publish_fix() -> None:
         if options["has_stamped_fixes"]:
@@ -78,6 +81,7 @@ def main() -> None:
         "notes": String,
         "outlines": PolygonStamped,
         "readings": Range,
+        "odometry/global": Odometry,
     }
     publishers = {
         topic: node.create_publisher(message_type, topic, 1000) for topic, message_type in message_types.items()
@@ -85,6 +89,7 @@ def main() -> None:
     # As in Nav2's keepout filter.
     mask_qos = QoSProfile(depth=1, durability=DurabilityPolicy.TRANSIENT_LOCAL)
     node.create_subscription(OccupancyGrid, "keepout_filter_mask", handle_mask, mask_qos)
+    node.create_subscription(Header, "keepout_filter_mask/heartbeat", handle_heartbeat, 1)
     node.create_subscription(DiagnosticArray, "/diagnostics", handle_diagnostics, 10)
     node.create_timer(0.1, publish_fix)
     stop_requested = threading.Event()
@@ -106,11 +111,20 @@ def main() -> None:
             for _ in range(request.get("count", 1)):
                 publishers["outlines"].publish(PolygonStamped(header=header, polygon=Polygon(points=points)))
         if "reading" in request:
-            publishers["readings"].publish(Range(header=Header(stamp=build_stamp(request["reading"]))))
+            header = Header(frame_id=request.get("frame", ""), stamp=build_stamp(request["reading"]))
+            publishers["readings"].publish(Range(header=header))
+        if "pose" in request:
+            stamp_s, x, y = request["pose"]
+            odometry = Odometry(header=header, child_frame_id="base_link")
+            odometry.header.stamp = build_stamp(stamp_s)
+            odometry.pose.pose.position = Point(x=float(x), y=float(y))
+            odometry.pose.pose.orientation.z, odometry.pose.pose.orientation.w = 0.6, 0.8
+            publishers["odometry/global"].publish(odometry)
         if "note" in request:
             publishers["notes"].publish(String(data=request["note"]))
         is_connected = all(publisher.get_subscription_count() for publisher in publishers.values())
         costs = [find_cost(mask, x, y) for mask in masks for x, y in request.get("probes", [])]
+        state["publisher_count"] = node.count_publishers("keepout_filter_mask")
         print(json.dumps(state | {"is_connected": is_connected, "probed_costs": costs}), flush=True)
     stop_requested.set()
     thread.join()

@@ -1,9 +1,9 @@
 """The ROS 2 package between real Cairn nodes and a second rclpy process. ROS discovery stays on this machine."""
 
+import ctypes
 import json
 import math
 import os
-import select
 import signal
 import subprocess
 import time
@@ -26,6 +26,7 @@ from shapely.geometry import LineString, Point
 from support import CAIRN, REPOSITORY, START, TIMEOUT_S, Endpoint, start_cairn, wait_until, write_scenario
 
 ROS_PYTHON = REPOSITORY / ".venv-ros/bin/python"  # From scripts/install-ros.
+PR_SET_CHILD_SUBREAPER = 36
 DATUM_LAT = 68.51
 DATUM_LON = -149.98
 PARAMETERS = {
@@ -117,9 +118,8 @@ class Robot:
         self.wait_for_state(frame="map", costs=[0, 100], bounds=bounds)
 
 
-def find_watchdog_pid(robot: Robot) -> int | None:
-    pids = Path(f"/proc/{robot.bridge.pid}/task/{robot.bridge.pid}/children").read_text().split()
-    return int(pids[0]) if pids else None
+def list_child_pids(pid: int) -> set[int]:
+    return {int(word) for path in Path(f"/proc/{pid}/task").glob("*/children") for word in path.read_text().split()}
 
 
 @pytest.fixture(scope="module")
@@ -151,7 +151,16 @@ def start_robot(fleet: Fleet, tmp_path: Path) -> Iterator[Callable[..., Robot]]:
             start_process(ROS_PYTHON, REPOSITORY / "tests/ros_peer.py", stdin=subprocess.PIPE, stdout=subprocess.PIPE),
         )
 
+    def end_mask_servers() -> None:
+        for pid in list_child_pids(os.getpid()) - earlier_pids:
+            os.kill(pid, signal.SIGKILL)
+            os.waitpid(pid, 0)
+
+    # A mask server outlives its bridge, and then becomes a child of this process.
+    assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1) == 0
+    earlier_pids = list_child_pids(os.getpid())
     with ExitStack() as processes:
+        processes.callback(end_mask_servers)
         yield start_processes
 
 
@@ -367,74 +376,111 @@ def test_the_mask_closes_when_the_bridge_is_killed_or_hangs(
         robot.wait_for_costs({(-150, 150): 0})
 
 
-def test_the_mask_closes_for_a_subscriber_that_the_watchdog_discovers_late(start_robot: Callable[..., Robot]) -> None:
-    robot = start_robot("rover")
+def start_open_robot(start_robot: Callable[..., Robot], **changes: object) -> Robot:
+    robot = start_robot("rover", **changes)
     robot.send_request(fix=[DATUM_LAT, DATUM_LON])
     robot.wait_for_costs({(-150, 150): 0})
+    return robot
+
+
+@contextmanager
+def start_second_peer(robot: Robot) -> Iterator[Robot]:
+    command = [str(ROS_PYTHON), str(REPOSITORY / "tests/ros_peer.py"), "--ros-args", "-r", "gps/fix:=unused"]
+    with subprocess.Popen(command, env=ENVIRONMENT, text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as peer:
+        viewer = Robot(robot.bridge, peer)
+        viewer.wait_for_costs({(-150, 150): 0})
+        yield viewer
+
+
+def test_the_mask_closes_for_a_subscriber_that_a_new_server_discovers_late(start_robot: Callable[..., Robot]) -> None:
+    robot = start_open_robot(start_robot)
     with pause_process(robot.peer.pid):
-        # The bridge starts another watchdog, which cannot discover the paused subscriber.
-        first_watchdog_pid = find_watchdog_pid(robot)
-        assert first_watchdog_pid
-        os.kill(first_watchdog_pid, signal.SIGKILL)
-        wait_until(lambda: find_watchdog_pid(robot) not in (None, first_watchdog_pid))
+        # The bridge starts another server, which cannot discover the paused subscriber.
+        [first_pid] = list_child_pids(robot.bridge.pid)
+        os.kill(first_pid, signal.SIGKILL)
+        wait_until(lambda: list_child_pids(robot.bridge.pid) - {first_pid})
         robot.bridge.kill()
         time.sleep(12)
     robot.wait_for_costs({(-150, 150): 100})
 
 
-def test_the_watchdog_waits_for_a_subscriber_that_is_paused_through_a_stop(start_robot: Callable[..., Robot]) -> None:
-    """That subscriber never resumes, because Fast DDS can deadlock if a participant has left during its pause."""
-    robot = start_robot("rover")
-    robot.send_request(fix=[DATUM_LAT, DATUM_LON])
-    robot.wait_for_costs({(-150, 150): 0})
-    watchdog_pid = find_watchdog_pid(robot)
-    assert watchdog_pid
-    command = [str(ROS_PYTHON), str(REPOSITORY / "tests/ros_peer.py"), "--ros-args", "-r", "gps/fix:=unused"]
-    with ExitStack() as stack:
-        peer = subprocess.Popen(command, env=ENVIRONMENT, text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        stack.callback(stack.enter_context(peer).kill)
-        Robot(robot.bridge, peer).wait_for_costs({(-150, 150): 0})
-        watchdog_descriptor = os.pidfd_open(watchdog_pid)
-        stack.callback(os.close, watchdog_descriptor)
-        # The watchdog discovers the second subscriber meanwhile.
-        time.sleep(2)
-        peer.send_signal(signal.SIGSTOP)
-        robot.bridge.terminate()
-        # The middleware drops a silent subscriber after 20 s.
-        assert not select.select([watchdog_descriptor], [], [], 25)[0], "the watchdog has ended"
-        stack.callback(signal.pidfd_send_signal, watchdog_descriptor, signal.SIGKILL)
-        robot.wait_for_costs({(900_000, -900_000): 100})
+def test_the_mask_closes_for_a_subscriber_that_was_dropped_before_the_bridge_ended(
+    start_robot: Callable[..., Robot],
+) -> None:
+    """A kill, because Fast DDS can deadlock in a subscriber if a participant announces its exit during the pause."""
+    robot = start_open_robot(start_robot)
+    with start_second_peer(robot) as viewer:
+        with pause_process(robot.peer.pid):
+            # The middleware drops a silent subscriber after 20 s.
+            time.sleep(25)
+            robot.bridge.kill()
+            viewer.wait_for_costs({(-150, 150): 100})
+            time.sleep(3)
+        robot.wait_for_costs({(-150, 150): 100})
 
 
-def test_the_watchdog_repeats_its_mask_during_a_hang(start_robot: Callable[..., Robot]) -> None:
-    """A new subscriber can get the hung bridge's open mask last, and keeps it until the next repeat."""
-    robot = start_robot("rover")
-    robot.send_request(fix=[DATUM_LAT, DATUM_LON])
-    robot.wait_for_costs({(-150, 150): 0})
+def test_the_server_outlives_a_stop_and_serves_one_bridge_at_a_time(start_robot: Callable[..., Robot]) -> None:
+    first = start_open_robot(start_robot)
+    [server_pid] = list_child_pids(first.bridge.pid)
+    second = start_robot("rover", max_age_s=0.001, unverified_cost=60, track_width_m=0)
+    second.wait_for_status("answer", "another bridge holds the lease")
+    second.wait_for_state(costs=[0], publisher_count=1)
+    first.bridge.terminate()
+    second.wait_for_state(costs=[60])
+    assert not list_child_pids(second.bridge.pid)
+    second.bridge.terminate()
+    assert (first.bridge.wait(TIMEOUT_S), second.bridge.wait(TIMEOUT_S)) == (0, 0)
+    second.wait_for_costs({(0, 0): 100, (900_000, -900_000): 100})
+    assert os.waitpid(server_pid, os.WNOHANG) == (0, 0)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM])
+def test_a_server_that_ends_or_hangs_is_replaced(start_robot: Callable[..., Robot], signal_number: int) -> None:
+    robot = start_open_robot(start_robot)
+    [server_pid] = list_child_pids(robot.bridge.pid)
+    os.kill(server_pid, signal_number)
+    robot.send_request(path=[(0, 0), (400, 0)])
+    wait_until(lambda: server_pid not in list_child_pids(robot.bridge.pid))
+    robot.wait_for_costs({(-150, 150): 0, (550, 0): 0})
+    robot.wait_for_status("answer", "OK")
+
+
+def test_a_stop_of_both_processes_closes_the_mask_and_leaves_no_server(start_robot: Callable[..., Robot]) -> None:
+    """A service manager signals every process of a unit."""
+    robot = start_open_robot(start_robot)
+    earlier_pids = list_child_pids(os.getpid())
+    [server_pid] = list_child_pids(robot.bridge.pid)
+    os.kill(server_pid, signal.SIGTERM)
+    robot.bridge.terminate()
+    assert robot.bridge.wait(TIMEOUT_S) == 0
+    robot.wait_for_costs({(-150, 150): 100})
+    assert list_child_pids(os.getpid()) - earlier_pids <= {server_pid}
+    assert os.waitpid(server_pid, 0) == (server_pid, 0)
+
+
+def test_the_heartbeat_names_the_mask_and_ends_with_the_lease(start_robot: Callable[..., Robot]) -> None:
+    robot = start_open_robot(start_robot)
+    robot.wait_for_state(is_mask_confirmed=True)
     with pause_process(robot.bridge.pid):
         robot.wait_for_costs({(-150, 150): 100})
-        started_at_s, expected_count = time.monotonic(), robot.send_request()["mask_count"] + 10
-        wait_until(lambda: robot.send_request()["mask_count"] >= expected_count)
-        assert time.monotonic() - started_at_s < 30
-    robot.wait_for_costs({(-150, 150): 0})
+        heartbeat_count = robot.send_request()["heartbeat_count"]
+        time.sleep(2)
+        assert robot.send_request()["heartbeat_count"] == heartbeat_count
+    wait_until(lambda: robot.send_request()["heartbeat_count"] > heartbeat_count + 2)
+    robot.wait_for_state(costs=[0], is_mask_confirmed=True)
 
 
-class OpenMaskError(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=OpenMaskError, strict=True, reason="the middleware of a hung bridge still sends its mask")
 def test_a_subscriber_that_starts_during_a_hang_gets_no_open_mask(start_robot: Callable[..., Robot]) -> None:
     # A call through `PyDLL` keeps the interpreter's lock, so only the middleware's threads run.
     bridge_source = (
         "import ctypes, signal; from cairn_ros import bridge; "
         "signal.signal(signal.SIGUSR1, lambda *_: ctypes.PyDLL(None).pause()); bridge.main()"
     )
-    # With a depth of 1, the order of the two publishers' masks would decide.
+    # With a depth of 1, a second publisher's mask could go unseen.
     subscriber_source = (
         "import os, rclpy, rclpy.qos as qos; from nav_msgs.msg import OccupancyGrid; rclpy.init(); "
-        "node = rclpy.create_node('late'); node.create_timer(60, lambda: os._exit(0)); "
-        "check = lambda mask: min(mask.data) or os._exit(3); "
+        "node = rclpy.create_node('late'); "
+        "check = lambda mask: node.create_timer(10, lambda: os._exit(0)) if min(mask.data) else os._exit(3); "
         "profile = qos.QoSProfile(depth=100, durability=qos.DurabilityPolicy.TRANSIENT_LOCAL); "
         "node.create_subscription(OccupancyGrid, 'keepout_filter_mask', check, profile); "
         "rclpy.spin(node)"
@@ -443,36 +489,11 @@ def test_a_subscriber_that_starts_during_a_hang_gets_no_open_mask(start_robot: C
     robot.send_request(fix=[DATUM_LAT, DATUM_LON])
     robot.wait_for_status("answer", "OK")
     robot.wait_for_costs({(-150, 150): 0})
-    watchdog_pid = find_watchdog_pid(robot)
-    assert watchdog_pid
     with ExitStack() as stack:
         stack.callback(robot.bridge.kill)
-        stack.callback(os.kill, watchdog_pid, signal.SIGKILL)
         robot.bridge.send_signal(signal.SIGUSR1)
         robot.wait_for_costs({(900_000, -900_000): 100})
-        subscriber = subprocess.run([ROS_PYTHON, "-c", subscriber_source], env=ENVIRONMENT, timeout=TIMEOUT_S)
-    if subscriber.returncode == 3:
-        raise OpenMaskError
-    subscriber.check_returncode()
-
-
-@pytest.mark.xfail(raises=OpenMaskError, strict=True, reason="a dropped subscriber looks like one that has exited")
-def test_the_watchdog_waits_for_a_subscriber_that_was_dropped_before_a_stop(start_robot: Callable[..., Robot]) -> None:
-    robot = start_robot("rover")
-    robot.send_request(fix=[DATUM_LAT, DATUM_LON])
-    robot.wait_for_costs({(-150, 150): 0})
-    watchdog_pid = find_watchdog_pid(robot)
-    assert watchdog_pid
-    with ExitStack() as stack:
-        stack.callback(robot.peer.kill)
-        robot.peer.send_signal(signal.SIGSTOP)
-        # The middleware drops a silent subscriber after 20 s.
-        time.sleep(30)
-        robot.bridge.terminate()
-        robot.bridge.wait(TIMEOUT_S)
-    if not Path(f"/proc/{watchdog_pid}").exists():
-        raise OpenMaskError
-    os.kill(watchdog_pid, signal.SIGKILL)
+        subprocess.run([ROS_PYTHON, "-c", subscriber_source], env=ENVIRONMENT, timeout=TIMEOUT_S, check=True)
 
 
 def test_the_mask_stays_closed_while_only_the_main_thread_hangs(start_robot: Callable[..., Robot]) -> None:
@@ -500,29 +521,102 @@ def test_the_mask_closes_at_a_kill_after_a_hang_beside_an_unresponsive_subscribe
     robot = start_robot("rover")
     robot.send_request(fix=[DATUM_LAT, DATUM_LON])
     robot.wait_for_costs({(-150, 150): 0})
-    command = [str(ROS_PYTHON), str(REPOSITORY / "tests/ros_peer.py"), "--ros-args", "-r", "gps/fix:=unused"]
-    with subprocess.Popen(command, env=ENVIRONMENT, text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as peer:
-        Robot(robot.bridge, peer).wait_for_costs({(-150, 150): 0})
-        with ExitStack() as peer_pause:
-            with pause_process(robot.bridge.pid):
-                # The watchdog discovers the second subscriber meanwhile.
-                time.sleep(3)
-                peer_pause.enter_context(pause_process(peer.pid))
-                robot.wait_for_costs({(-150, 150): 100})
-                time.sleep(1)
-            robot.wait_for_costs({(-150, 150): 0})
-            robot.bridge.kill()
+    with start_second_peer(robot) as viewer, ExitStack() as peer_pause:
+        with pause_process(robot.bridge.pid):
+            peer_pause.enter_context(pause_process(viewer.peer.pid))
             robot.wait_for_costs({(-150, 150): 100})
+            time.sleep(1)
+        robot.wait_for_costs({(-150, 150): 0})
+        robot.bridge.kill()
+        robot.wait_for_costs({(-150, 150): 100})
 
 
-def test_the_mask_opens_again_after_the_watchdog_of_an_earlier_bridge(start_robot: Callable[..., Robot]) -> None:
-    robot = start_robot("rover")
-    robot.send_request(fix=[DATUM_LAT, DATUM_LON])
-    robot.wait_for_costs({(-150, 150): 0})
-    command = [str(ROS_PYTHON), "-m", "cairn_ros.watchdog", "/keepout_filter_mask", "earlier"]
-    subprocess.run(command, env=ENVIRONMENT, input=bytes([1]), check=True)
-    wait_until(lambda: "earlier" in robot.send_request()["seen_frames"])
-    robot.wait_for_costs({(-150, 150): 0})
+@pytest.mark.parametrize("goal", [(200_000, 0), (1_500_000, 1_500_000)])
+def test_a_path_into_unverified_ground_leaves_the_surroundings_open(
+    fleet: Fleet, start_robot: Callable[..., Robot], goal: tuple[int, int]
+) -> None:
+    """The second path needs cells that are larger than the surroundings."""
+    robot = start_open_robot(start_robot)
+    with fleet.pause_node("relay"):
+        robot.send_request(path=[(0, 0), goal])
+        wait_until(lambda: robot.send_request()["cairn: answer"] != "OK")
+        time.sleep(2)
+        *local_costs, goal_cost = robot.send_request(probes=[(0, 0), (-100, 0), goal])["probed_costs"]
+        assert local_costs == [0, 0]
+        assert goal_cost in (100, None)
+        robot.send_request(path=[])
+        robot.wait_for_status("answer", "OK")
+
+
+def test_a_verified_route_opens_although_the_query_of_its_extent_times_out(
+    fleet: Fleet, start_robot: Callable[..., Robot]
+) -> None:
+    source = """
+import cairn_client, shapely.geometry
+from cairn_ros import bridge
+query_area = cairn_client.Client.query_area
+def query_small_area(client, **members):
+    if "geometry" in members and shapely.geometry.shape(members["geometry"]).area > 0.01:
+        raise cairn_client.TransportError("timeout")
+    return query_area(client, **members)
+cairn_client.Client.query_area = query_small_area
+bridge.main()
+"""
+    robot = start_open_robot(start_robot, launcher=("-c", source), route_buffer_m=200)
+    robot.send_request(path=[(0, 0), (-30_000, -30_000)])
+    robot.wait_for_costs({(0, 0): 0, (-29_000, -29_000): 0, (-20_000, -1000): 100})
+    robot.wait_for_status("answer", "OK")
+    robot.send_request(path=[])
+    wait_until(lambda: fleet.create_client("rover").list_intents() == [])
+
+
+def drive_robot(robot: Robot, north_m: float, points: list[tuple[float, float]]) -> None:
+    """`points` are in the map frame of `start_at`."""
+    datum = locate_point(0, north_m)
+    frame = MapFrame(datum["lat"], datum["lon"], 0)
+    for point in points:
+        robot.send_request(fix=frame.convert_to_geojson(Point(point))["coordinates"][::-1])
+        time.sleep(0.3)
+
+
+def test_a_failed_check_leaves_the_track_open_except_at_hazards(
+    fleet: Fleet, start_robot: Callable[..., Robot]
+) -> None:
+    robot = start_at(start_robot, "offline", 100_000)
+    robot.wait_for_state(costs=[100])
+    # A jump of the fix is no track.
+    drive_robot(robot, 100_000, [(x, 0) for x in [*range(0, 22, 2), *range(60, 72, 2)]])
+    expected = {(1, 0): 0, (10, 0): 0, (10, 3): 100, (40, 0): 100, (61, 0): 0, (70, 0): 0, (73, 0): 100}
+    robot.wait_for_costs(expected)
+    robot.send_request(hole=[10, 0], path=[(70, 0), (20_000, 20_000)])
+    robot.wait_for_costs(expected | {(10, 0): 100})
+    with fleet.pause_node("offline"):
+        robot.wait_for_state(costs=[100])
+
+
+def test_driving_on_the_track_does_not_extend_it_and_it_expires(start_robot: Callable[..., Robot]) -> None:
+    robot = start_at(start_robot, "offline", 105_000, max_track_age_s=15)
+    drive_robot(robot, 105_000, [(x, 0.1) for x in range(0, 12, 2)])
+    robot.wait_for_costs({(5, 1.2): 0, (5, 2.2): 100})
+    drive_robot(robot, 105_000, [(7, 0.1)] + [(5, 1.2)] * 5)
+    assert robot.send_request(probes=[(5, 1.2), (5, 2.2)])["probed_costs"] == [0, 100]
+    robot.wait_for_state(costs=[100])
+
+
+def test_a_message_with_a_frame_gets_a_georeference(fleet: Fleet, start_robot: Callable[..., Robot]) -> None:
+    robot, client = start_at(start_robot, "offline", 110_000, datum_yaw_rad=0.7), fleet.create_client("offline")
+    stamp_s = time.time()
+    for offset_s, x, frame in [(-1, 29, "map"), (-0.1, 30, "map"), (0, 31, "odom"), (1, 32, "map")]:
+        robot.send_request(pose=[stamp_s + offset_s, x, 4], frame=frame)
+    time.sleep(1)
+    for offset_s, frame in [(-0.5, "map"), (0, "base_link"), (0.5, "base_link")]:
+        robot.send_request(reading=stamp_s + offset_s, frame=frame)
+    wait_until(lambda: len(list_headers(client, 110_000)) == 3)
+    plain = {"ros_type": "sensor_msgs/msg/Range"}
+    located = plain | {"map_frame": "map", "datum": locate_point(0, 110_000) | {"yaw_rad": 0.7}}
+    posed = located | {"robot_pose": {"frame": "base_link", "position_m": [30, 4, 0], "orientation": [0, 0, 0.6, 0.8]}}
+    assert [header.properties for header in list_headers(client, 110_000)] == [located, posed, plain]
+    robot.wait_for_state(**{"readings.missing_pose_count": "1"})
 
 
 def test_the_margin_of_a_hazard_outside_the_mask_is_closed(fleet: Fleet, start_robot: Callable[..., Robot]) -> None:

@@ -12,5 +12,5 @@ setup(
         ("share/ament_index/resource_index/packages", ["resource/cairn_ros"]),
         ("share/cairn_ros", ["package.xml", "config/example.yaml"]),
     ],
-    entry_points={"console_scripts": ["bridge = cairn_ros.bridge:main"]},
+    entry_points={"console_scripts": ["bridge = cairn_ros.bridge:main", "mask_server = cairn_ros.mask_server:main"]},
 )

@@ -1,4 +1,4 @@
-"""The ROS node. It reports the position and the path to Cairn, and publishes the keepout mask and diagnostics."""
+"""The ROS node. It reports the position and the path to Cairn, draws the keepout mask and publishes diagnostics."""
 
 import math
 import os
@@ -12,7 +12,7 @@ import numpy as np
 import rclpy
 from cairn_client import Client
 from diagnostic_msgs.msg import DiagnosticArray, DiagnosticStatus, KeyValue
-from nav_msgs.msg import Path
+from nav_msgs.msg import Odometry, Path
 from pydantic import ValidationError
 from rclpy.duration import Duration
 from rclpy.executors import SingleThreadedExecutor
@@ -22,19 +22,22 @@ from rclpy.signals import SignalHandlerOptions
 from sensor_msgs.msg import NavSatFix
 
 from .fixes import FixHistory
+from .georeference import Georeferencer
 from .map_frame import MapFrame
 from .mask_builder import MaskBuilder
-from .mask_publisher import MaskPublisher
+from .mask_client import MaskClient
 from .path_intent import PathIntent
 from .pauses import PauseTracker
 from .recorder import TopicRecorder
 from .settings import parse_settings
-from .watchdog import Watchdog
+from .track import Track
 
 POSITION_INTERVAL_S = 10
 FIX_QOS = QoSProfile(depth=1, reliability=ReliabilityPolicy.BEST_EFFORT)
+ODOMETRY_QOS = QoSProfile(depth=100, reliability=ReliabilityPolicy.BEST_EFFORT)
 SPIN_TIMEOUT_S = 0.05
 OLD_FIX_FAILURE = "no position fix has arrived within max_fix_age_s"
+OVERDUE_FAILURE = "the update of the mask is overdue"
 # An update of the mask is overdue after `update_interval_s` and this many times `timeout_s`.
 UPDATE_TIMEOUT_FACTOR = 2
 # A stop takes messages until none has arrived for the first time, or for the second time in all.
@@ -64,7 +67,9 @@ class Bridge:
         self._intent = PathIntent(self._client, frame, settings)
         self._fixes = FixHistory(settings.max_fix_age_s)
         self._pauses = PauseTracker()
-        self._mask_builder = MaskBuilder(self._client, frame, self._intent, settings)
+        self._track = Track(frame, settings.track_width_m, settings.max_track_age_s)
+        self._mask_builder = MaskBuilder(self._client, frame, self._intent, self._track, settings)
+        self._update_timeout_s = settings.update_interval_s + UPDATE_TIMEOUT_FACTOR * settings.timeout_s
         self._position_sent_at_s = -math.inf
         self._diagnosed_at_s = self._mask_updated_at_s = time.monotonic()
         self._path_failure: str | None = None
@@ -73,41 +78,37 @@ class Bridge:
         self._answer_result: tuple[list[str], dict[str, object]] = ([OLD_FIX_FAILURE], {})
         self._report_result: tuple[list[str], dict[str, object]] = ([], {})
 
-        # Without a fix the robot may be anywhere, so the first mask closes all ground.
-        self._mask = MaskPublisher(node, "keepout_filter_mask", settings.map_frame)
-        self._mask.close_mask(settings.unverified_cost)
+        # Without a fix the robot may be anywhere, so the server's mask, which closes all ground, stays until then.
+        self._mask = MaskClient(node, settings.map_frame)
         self._diagnostics_publisher = node.create_publisher(DiagnosticArray, "/diagnostics", 10)
-        node.create_subscription(NavSatFix, "gps/fix", self._fixes.add_fix, FIX_QOS)
+        node.create_subscription(NavSatFix, "gps/fix", self._handle_fix, FIX_QOS)
         node.create_subscription(Path, "plan", self._handle_path, 1)
+        georeferencer = Georeferencer(settings)
+        node.create_subscription(Odometry, "odometry/global", georeferencer.add_odometry, ODOMETRY_QOS)
         self._recorders = [
-            TopicRecorder(node, self._client, frame, settings.map_frame, topic, self._fixes, self._pauses)
+            TopicRecorder(
+                node, self._client, frame, settings.map_frame, topic, self._fixes, self._pauses, georeferencer
+            )
             for topic in settings.observations.values()
         ]
-        self._watchdog = Watchdog(self._mask.publisher.topic_name, settings.map_frame)
         for run_step in (self._update_mask, self._send_reports):
             threading.Thread(target=self._repeat_step, args=(run_step,), daemon=True).start()
 
     def spin_once(self) -> None:
         self._executor.spin_once(timeout_sec=SPIN_TIMEOUT_S)
         self._pauses.record_activity()
-        settings, now_s = self.settings, time.monotonic()
-        if self._watchdog.send_heartbeat(self._mask.publisher.get_subscription_count()):
-            self._mask.invalidate_mask()
-        if now_s - self._diagnosed_at_s < settings.update_interval_s:
-            return
-        self._diagnosed_at_s = now_s
-        if now_s - self._mask_updated_at_s > settings.update_interval_s + UPDATE_TIMEOUT_FACTOR * settings.timeout_s:
-            self._close_mask("the update of the mask is overdue")
-        self._publish_diagnostics()
+        now_s = time.monotonic()
+        # This precedes the renewal, so that the mask from before a pause gets no new lease.
+        if now_s - self._mask_updated_at_s > self._update_timeout_s and self._answer_result[0] != [OVERDUE_FAILURE]:
+            self._close_mask(OVERDUE_FAILURE)
+        self._mask.renew_lease()
+        if now_s - self._diagnosed_at_s >= self.settings.update_interval_s:
+            self._diagnosed_at_s = now_s
+            self._publish_diagnostics()
 
     def stop_updates(self) -> bool:
         """Close the mask, and store the messages that have arrived. Return whether the node confirmed them all."""
-        subscriber_count = self._mask.publisher.get_subscription_count()
-        self._mask.stop_updates(self.settings.unverified_cost)
-        if self._mask.wait_for_delivery(subscriber_count, self.settings.timeout_s):
-            self._watchdog.stop_process()
-        else:
-            self._watchdog.end_heartbeats()
+        self._mask.end_lease()
         deadline_s = time.monotonic() + STOP_BACKLOG_TIMEOUT_S
         self._take_backlog(deadline_s)
         started_at_s = time.monotonic()
@@ -151,6 +152,10 @@ class Bridge:
             run_step()
             time.sleep(max(next_at_s - time.monotonic(), 0))
 
+    def _handle_fix(self, message: NavSatFix) -> None:
+        if fix := self._fixes.add_fix(message):
+            self._track.add_fix(fix)
+
     def _handle_path(self, path: Path) -> None:
         points = [(pose.pose.position.x, pose.pose.position.y) for pose in path.poses]
         try:
@@ -162,25 +167,20 @@ class Bridge:
             self._path_failure = self._unreported_path_failure = f"the path was not stored: {error}"
 
     def _close_mask(self, failure: str) -> None:
-        if self._watchdog.is_heartbeat_overdue():
-            self._mask.close_all_ground()
         self._mask.close_mask(self.settings.unverified_cost)
         self._answer_result = ([failure], {})
 
     def _update_mask(self) -> None:
+        started_at_s = time.monotonic()
         try:
             if self._fixes.last_fix:
                 mask = self._mask_builder.build_mask(self._fixes.last_fix)
-                failures, costs = mask.failures, mask.costs
-                if not self._fixes.get_recent_fix():
-                    failures = [OLD_FIX_FAILURE, *failures]
-                    costs = np.maximum(costs, np.int8(self.settings.unverified_cost))
-                if self._watchdog.is_heartbeat_overdue():
-                    # The main thread hangs, so the fix may be outdated, and the watchdog's mask must stay.
-                    self._mask.close_all_ground()
-                else:
-                    self._mask.publish_mask(mask.extent, costs)
-                self._answer_result = (failures, mask.values)
+                failures = [] if self._fixes.get_recent_fix() else [OLD_FIX_FAILURE]
+                if time.monotonic() - started_at_s > self._update_timeout_s:
+                    failures.append(OVERDUE_FAILURE)
+                min_cost = np.int8(self.settings.unverified_cost if failures else 0)
+                self._mask.set_mask(mask.extent, np.maximum(mask.costs, min_cost))
+                self._answer_result = (failures + mask.failures, mask.values)
         except Exception as error:  # Every failure closes the mask.
             self._close_mask(f"the mask could not be drawn: {error!r}")
         self._mask_updated_at_s = time.monotonic()
@@ -202,7 +202,13 @@ class Bridge:
         failures = [path_failure, *failures] if path_failure else failures
         for recorder in self._recorders:
             failures, values = failures + recorder.list_failures(), values | recorder.get_values()
-        statuses = [self._build_status("answer", *self._answer_result), self._build_status("reports", failures, values)]
+        answer_failures, answer_values = self._answer_result
+        if mask_failure := self._mask.failure:
+            answer_failures = [*answer_failures, mask_failure]
+        statuses = [
+            self._build_status("answer", answer_failures, answer_values),
+            self._build_status("reports", failures, values),
+        ]
         diagnostics = DiagnosticArray(status=statuses)
         diagnostics.header.stamp = self._node.get_clock().now().to_msg()
         self._diagnostics_publisher.publish(diagnostics)
@@ -222,7 +228,7 @@ class Bridge:
 def main() -> None:
     # The token is no ROS parameter, because every ROS node can read those.
     token = os.environ.get("CAIRN_TOKEN") or sys.exit("error: set CAIRN_TOKEN to an API token with the write scope")
-    # rclpy's own signal handlers would shut the publisher down before the last mask.
+    # rclpy's own signal handlers would shut ROS down before the last messages are stored.
     rclpy.init(signal_handler_options=SignalHandlerOptions.NO)
     stop_requested = threading.Event()
     for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):

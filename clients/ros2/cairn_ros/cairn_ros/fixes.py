@@ -39,8 +39,8 @@ class FixHistory:
         self._updated_at_s = -math.inf
         self.last_fix: Fix | None = None
 
-    def add_fix(self, message: NavSatFix) -> None:
-        """Ignore a message without a position, and a repeat of the last fix. 0,0 is the default of a `NavSatFix`."""
+    def add_fix(self, message: NavSatFix) -> Fix | None:
+        """Return None for a message without a position, such as the default of 0,0, and for a repeat of the last."""
         fix = Fix(message.latitude, message.longitude, get_stamp_s(message), time.time())
         has_position = abs(fix.lat) <= 90 and abs(fix.lon) <= 180 and (fix.lat, fix.lon) != (0, 0)
         is_repeat = fix.stamp_s and self.last_fix and fix.stamp_s == self.last_fix.stamp_s
@@ -48,6 +48,8 @@ class FixHistory:
             self._fixes.append(fix)
             self.last_fix = fix
             self._updated_at_s = time.monotonic()
+            return fix
+        return None
 
     def get_recent_fix(self) -> Fix | None:
         return self.last_fix if time.monotonic() - self._updated_at_s <= self._max_age_s else None

@@ -32,13 +32,13 @@ class Extent:
         max_y = self.min_y + self.row_count * self.resolution_m
         return shapely.box(self.min_x, self.min_y, max_x, max_y)
 
+    def locate_cell(self, point: shapely.Point) -> tuple[int, int]:
+        """Return the row and the column."""
+        return int((point.y - self.min_y) // self.resolution_m), int((point.x - self.min_x) // self.resolution_m)
+
     def get_half_diagonal_m(self) -> float:
         """Return the farthest that a point of a cell is from its centre."""
         return self.resolution_m / math.sqrt(2)
-
-
-# Covers every position on Earth.
-WORLD_EXTENT = Extent(-(2.0**25), -(2.0**25), 64, 64, 2.0**20)
 
 
 def compute_extent(ground: BaseGeometry, margin_m: float, resolution_m: float) -> Extent:

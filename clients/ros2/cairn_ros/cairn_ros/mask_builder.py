@@ -1,27 +1,44 @@
 """Asks the Cairn node which ground is verified and where its hazards are, and draws the keepout mask."""
 
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
 from cairn_client import CairnError, Client, Route, TransportError
 from cairn_client.models import Answer, RankedHeader
 from numpy.typing import NDArray
-from shapely.geometry import GeometryCollection, Point
+from shapely.geometry import GeometryCollection, LineString, Point
 from shapely.geometry.base import BaseGeometry
 
 from .fixes import Fix
-from .keepout import Extent, compute_extent, draw_mask, find_cells
+from .keepout import KEEPOUT_COST, Extent, compute_extent, draw_mask, find_cells
 from .map_frame import MapFrame
-from .path_intent import PathIntent
+from .path_intent import DeclaredPath, PathIntent
 from .settings import Settings
+from .track import Track
 
 
 @dataclass(frozen=True)
 class GroundCheck:
     failures: list[str]
-    values: dict[str, object]
-    hazards: list[RankedHeader]
+    values: dict[str, object] = field(default_factory=dict)
+    hazards: list[RankedHeader] = field(default_factory=list)
+    has_all_hazards: bool = False
+    """Whether `hazards` are all that the node knows of there."""
+
+
+@dataclass(frozen=True)
+class Verification:
+    extent_check: GroundCheck
+    part_checks: list[GroundCheck]
+    """Of the robot's surroundings and of its route, if `extent_check` has failed."""
+    is_verified: NDArray[np.bool_]
+    """By row and column, or one value for all cells."""
+
+    def get_decisive_check(self) -> GroundCheck:
+        checks = self.part_checks or [self.extent_check]
+        return next((check for check in checks if check.failures), checks[-1])
 
 
 @dataclass(frozen=True)
@@ -29,60 +46,105 @@ class Mask:
     extent: Extent
     costs: NDArray[np.int8]
     failures: list[str]
-    """Why no ground is verified."""
+    """Why the robot's surroundings or its path are not verified."""
     values: dict[str, object]
 
 
 class MaskBuilder:
-    def __init__(self, client: Client, frame: MapFrame, intent: PathIntent, settings: Settings) -> None:
-        self._client = client
+    def __init__(self, client: Client, frame: MapFrame, intent: PathIntent, track: Track, settings: Settings) -> None:
         self._frame = frame
         self._intent = intent
+        self._track = track
+        self._path_painter = MaskPainter(client, frame, track, settings)
+        self._local_painter = MaskPainter(client, frame, track, settings)
+
+    def build_mask(self, fix: Fix) -> Mask:
+        self._track.update_points()
+        position, path = self._frame.project_geometry(Point(fix.lon, fix.lat)), self._intent.path
+        mask, has_answer = self._path_painter.draw_mask(position, path, self._intent.declared)
+        if has_answer and not path.is_empty and mask.costs[mask.extent.locate_cell(position)] == KEEPOUT_COST:
+            # The large cells of a long path can close the robot's own cell. Nav2 then publishes no shorter path.
+            local_mask, _ = self._local_painter.draw_mask(position, LineString(), None)
+            if local_mask.costs[local_mask.extent.locate_cell(position)] == 0:
+                return replace(mask, extent=local_mask.extent, costs=local_mask.costs)
+        return mask
+
+
+class MaskPainter:
+    """Draws successive masks of similar extents, and keeps their hazards."""
+
+    def __init__(self, client: Client, frame: MapFrame, track: Track, settings: Settings) -> None:
+        self._client = client
+        self._frame = frame
+        self._track = track
         self._settings = settings
-        # Of the last answer. They stay in the mask while the node is down.
+        # They stay in the mask until the node lists all hazards of the extent without them.
         self._hazards: dict[str, RankedHeader] = {}
         self._drawn_key: object = None
         self._hazard_costs = np.zeros((0, 0), dtype=np.int8)
 
-    def build_mask(self, fix: Fix) -> Mask:
+    def draw_mask(self, position: Point, path: LineString, declared: DeclaredPath | None) -> tuple[Mask, bool]:
+        """Return the mask that spans `position` and `path`, and whether the node has answered."""
         settings = self._settings
-        position = self._frame.project_geometry(Point(fix.lon, fix.lat))
-        ground = GeometryCollection([position, self._intent.path])
-        extent = compute_extent(ground, settings.mask_margin_m, settings.resolution_m)
+        extent = compute_extent(GeometryCollection([position, path]), settings.mask_margin_m, settings.resolution_m)
         try:
-            checks, is_verified = self._verify_ground(extent, position)
+            verification = self._verify_ground(extent, position, path, declared)
         except CairnError as error:
-            failures, values = [f"the Cairn node gave no answer: {error}"], {}
-            is_verified = np.zeros((), dtype=bool)
-        else:
-            self._hazards = {header.id: header for check in checks for header in check.hazards}
-            failures, values = checks[-1].failures, {"hazard_count": len(self._hazards), **checks[-1].values}
-        background = np.where(is_verified & (not failures), np.int8(0), np.int8(settings.unverified_cost))
-        return Mask(extent, np.maximum(self._draw_hazards(extent), background), failures, values)
+            costs = np.maximum(self._draw_hazards(extent), np.int8(settings.unverified_cost))
+            return Mask(extent, costs, [describe_error(error)], {}), not isinstance(error, TransportError)
+        checks = [verification.extent_check, *verification.part_checks]
+        hazards = {header.id: header for check in checks for header in check.hazards}
+        self._hazards = hazards if verification.extent_check.has_all_hazards else self._hazards | hazards
+        is_open = self._add_track(extent, position, verification)
+        background = np.where(is_open, np.int8(0), np.int8(settings.unverified_cost))
+        check = verification.get_decisive_check()
+        values = {"hazard_count": len(self._hazards), **check.values}
+        return Mask(extent, np.maximum(self._draw_hazards(extent), background), check.failures, values), True
 
-    def _verify_ground(self, extent: Extent, position: Point) -> tuple[list[GroundCheck], NDArray[np.bool_]]:
-        """Return the checks, of which the last decides, and the cells that they cover.
+    def _add_track(self, extent: Extent, position: Point, verification: Verification) -> NDArray[np.bool_]:
+        """Return the cells that are verified or on the robot's track."""
+        is_verified, cell = verification.is_verified, extent.locate_cell(position)
+        if is_verified[cell] if is_verified.ndim else is_verified:
+            self._track.extend_open_part()
+        if is_verified.all() or not verification.extent_check.has_all_hazards or not self._track.fits_cells(extent):
+            return is_verified
+        is_on_track = self._track.find_open_cells(extent)
+        # If fixes on the track extended it, the robot could advance into unverified ground by half a width at a time.
+        if not is_on_track[cell]:
+            self._track.extend_open_part()
+            is_on_track = self._track.find_open_cells(extent)
+        return is_verified | is_on_track
 
-        The node fetches headers only for the robot's surroundings and for its intent, and the extent of a long diagonal
-        path has other ground too. If the whole extent is not verified, those two may still be.
+    def _verify_ground(
+        self, extent: Extent, position: Point, path: LineString, declared: DeclaredPath | None
+    ) -> Verification:
+        """Raises `CairnError` if the node does not answer for the robot's surroundings.
+
+        The node fetches headers only for those and for its intent, and the extent of a long diagonal path has other
+        ground too. If the whole extent is not verified, each of those two may still be.
         """
-        settings, declared, is_everywhere = self._settings, self._intent.declared, np.ones((), dtype=bool)
+        settings = self._settings
+
+        def check_extent() -> GroundCheck:
+            return self._check_polygon(extent.build_polygon(), settings.hazard_margin_m)
+
+        if path.is_empty:
+            extent_check = check_extent()
+            return Verification(extent_check, [], np.array(not extent_check.failures))
         # A hazard outside the ground closes cells inside it, up to this far.
         reach_m = settings.hazard_margin_m + 2 * extent.get_half_diagonal_m()
-        checks = []
-        try:
-            checks.append(self._check_polygon(extent.build_polygon(), settings.hazard_margin_m))
-        except CairnError as error:
-            if isinstance(error, TransportError) or not declared:
-                raise
-        if not declared or (checks and not checks[-1].failures):
-            return checks, is_everywhere
-        checks.append(self._check_polygon(position.buffer(settings.mask_margin_m).envelope, reach_m))
-        if not checks[-1].failures:
+        local_check = self._check_polygon(position.buffer(settings.mask_margin_m).envelope, reach_m)
+        extent_check = try_check(check_extent)
+        if not extent_check.failures:
+            return Verification(extent_check, [], np.array(True))
+        shapes = [] if local_check.failures else [(position, settings.mask_margin_m)]
+        route_check = extent_check
+        if declared:
             route = Route(geometry=declared.route.geometry, buffer_m=declared.route.buffer_m)
-            checks.append(self._check_ground(route=route))
-        shapes = [(position, settings.mask_margin_m), (declared.line, declared.route.buffer_m - reach_m)]
-        return checks, find_cells(extent, shapes)
+            route_check = try_check(lambda: self._check_ground(route=route))
+            if not route_check.failures and declared.route.buffer_m > reach_m:
+                shapes.append((declared.line, declared.route.buffer_m - reach_m))
+        return Verification(extent_check, [local_check, route_check], find_cells(extent, shapes))
 
     def _check_polygon(self, box: BaseGeometry, margin_m: float) -> GroundCheck:
         return self._check_ground(geometry=self._frame.convert_to_geojson(box.buffer(margin_m).envelope))
@@ -103,7 +165,8 @@ class MaskBuilder:
             min_estimated_recall=settings.min_estimated_recall,
         )
         hazards = [header for header in answer.current_observations if self._is_hazard(header)]
-        return GroundCheck([shortfall.detail for shortfall in result.shortfalls], describe_answer(answer), hazards)
+        failures = [shortfall.detail for shortfall in result.shortfalls]
+        return GroundCheck(failures, describe_answer(answer), hazards, has_all_hazards=not answer.truncated)
 
     def _is_hazard(self, header: RankedHeader) -> bool:
         is_withdrawal = bool(header.supersedes) and header.properties.get("withdrawn") is True
@@ -117,6 +180,18 @@ class MaskBuilder:
             self._hazard_costs = draw_mask(extent, hazards, 0)
             self._drawn_key = key
         return self._hazard_costs
+
+
+def try_check(run_check: Callable[[], GroundCheck]) -> GroundCheck:
+    """The node may refuse a large query, or exceed the timeout for it. That fails only the check of its ground."""
+    try:
+        return run_check()
+    except CairnError as error:
+        return GroundCheck([describe_error(error)])
+
+
+def describe_error(error: CairnError) -> str:
+    return f"the Cairn node gave no answer: {error}"
 
 
 def describe_answer(answer: Answer) -> dict[str, object]:

@@ -19,6 +19,7 @@ from rclpy.subscription import Subscription
 from shapely.geometry import Point, Polygon
 
 from .fixes import FixHistory, get_stamp_s
+from .georeference import MAX_POSE_OFFSET_S, Georeferencer
 from .map_frame import MapFrame, check_coordinates
 from .pauses import PauseTracker
 from .settings import ObservationTopic
@@ -38,6 +39,7 @@ class Capture:
     captured_at: datetime
     location: dict[str, Any]
     """The put's position and footprint."""
+    georeference: dict[str, Any]
 
 
 class TopicRecorder:
@@ -52,6 +54,7 @@ class TopicRecorder:
         topic: ObservationTopic,
         fixes: FixHistory,
         pauses: PauseTracker,
+        georeferencer: Georeferencer,
     ) -> None:
         self._logger = node.get_logger()
         self._client = client
@@ -60,6 +63,8 @@ class TopicRecorder:
         self._topic = topic
         self._fixes = fixes
         self._pauses = pauses
+        self._georeferencer = georeferencer
+        self._missing_pose_count = 0
         self._accepted_at_s = -math.inf
         self.received_at_s = -math.inf
         self.stored_at_s = -math.inf
@@ -101,7 +106,11 @@ class TopicRecorder:
 
     def get_values(self) -> dict[str, object]:
         name = self._topic.topic
-        return {f"{name}.lost_count": self.lost_count, f"{name}.waiting_count": self.count_waiting()}
+        return {
+            f"{name}.lost_count": self.lost_count,
+            f"{name}.waiting_count": self.count_waiting(),
+            f"{name}.missing_pose_count": self._missing_pose_count,
+        }
 
     def take_message(self) -> bool:
         """Queue one message that the middleware holds. Unlike the executor, it returns whether there was one."""
@@ -141,7 +150,9 @@ class TopicRecorder:
         stamp_s = get_stamp_s(message) or (published_at_s if self._pauses.is_delayed(published_at_s) else 0)
         try:
             captured_at = datetime.fromtimestamp(stamp_s or time.time(), timezone.utc)
-            capture = Capture(serialize_message(message), captured_at, self._locate_message(message, stamp_s))
+            location = self._locate_message(message, stamp_s)
+            georeference = self._build_georeference(message, captured_at)
+            capture = Capture(serialize_message(message), captured_at, location, georeference)
         except Exception as error:  # No message may end the bridge.
             return self._record_loss(str(error))
         size_bytes = len(capture.payload) + CAPTURE_OVERHEAD_BYTES
@@ -182,9 +193,22 @@ class TopicRecorder:
             captured_at=capture.captured_at,
             importance=self._topic.importance,
             media_type="application/cdr",
-            properties={"ros_type": self._topic.type},
+            properties={"ros_type": self._topic.type, **capture.georeference},
             **capture.location,
         )
+
+    def _build_georeference(self, message: object, captured_at: datetime) -> dict[str, Any]:
+        if isinstance(message, PointStamped | PolygonStamped):
+            return {}
+        properties = self._georeferencer.build_properties(message, captured_at.timestamp())
+        if properties is None:
+            self._missing_pose_count += 1
+            self._logger.warning(
+                f"a message of {self._topic.topic} has no georeference: it is not in the frame {self._frame_name!r}, "
+                f"and odometry/global has no pose in that frame within {MAX_POSE_OFFSET_S} s of its time",
+                throttle_duration_sec=LOG_INTERVAL_S,
+            )
+        return properties or {}
 
     def _locate_message(self, message: object, stamp_s: float) -> dict[str, Any]:
         """Return the put's position and footprint: those of a point or polygon, and otherwise the robot's position."""

@@ -41,6 +41,8 @@ class Settings(_Parameters):
     mask_margin_m: float = Field(default=200, gt=0, le=10_000)
     resolution_m: float = Field(default=0.5, gt=0)
     unverified_cost: int = Field(default=100, ge=1, le=100)
+    track_width_m: float = Field(default=3, ge=0)
+    max_track_age_s: float = Field(default=3600, gt=0)
 
     intent_name: str = "ros-path"
     route_buffer_m: float = Field(default=50, gt=0)

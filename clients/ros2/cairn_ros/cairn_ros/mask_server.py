@@ -1,0 +1,130 @@
+"""The only publisher of the keepout mask. Its latched mask is the bridge's under a lease, and otherwise all closed.
+
+It outlives the bridge, so that a subscriber gets the closed mask however late it starts or resumes.
+"""
+
+import array
+import asyncio
+import contextlib
+import os
+import signal
+import socket
+import sys
+import time
+
+import rclpy
+from nav_msgs.msg import OccupancyGrid
+from rclpy.duration import Duration
+from rclpy.node import Node
+from rclpy.qos import DurabilityPolicy, QoSProfile, ReliabilityPolicy
+from rclpy.serialization import deserialize_message
+from rclpy.signals import SignalHandlerOptions
+from std_msgs.msg import Header
+
+from .mask_protocol import (
+    ACCEPTED_REPLY,
+    BUSY_REPLY,
+    LEASE_DURATION_S,
+    MASK_TOPIC,
+    REQUEST_PREFIX,
+    authenticate_peer,
+    get_socket_address,
+)
+
+# What Nav2's keepout filter subscribes with.
+MASK_QOS = QoSProfile(depth=1, reliability=ReliabilityPolicy.RELIABLE, durability=DurabilityPolicy.TRANSIENT_LOCAL)
+# How long a stop waits for the subscribers to acknowledge the closed mask.
+STOP_TIMEOUT_S = 60
+
+
+def build_closed_mask(header: Header) -> OccupancyGrid:
+    """Return a mask with the cost 100 at every position on Earth."""
+    mask = OccupancyGrid(header=header)
+    mask.info.map_load_time = header.stamp
+    mask.info.width = mask.info.height = 64
+    mask.info.resolution = 2.0**20
+    mask.info.origin.position.x = mask.info.origin.position.y = -(2.0**25)
+    mask.data = array.array("b", [100] * mask.info.width * mask.info.height)
+    return mask
+
+
+class MaskServer:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._frame_name: str = node.declare_parameter("map_frame", "map").value
+        self._mask_publisher = node.create_publisher(OccupancyGrid, MASK_TOPIC, MASK_QOS)
+        self._heartbeat_publisher = node.create_publisher(Header, f"{self._mask_publisher.topic_name}/heartbeat", 1)
+        self._is_leased = self._is_stopping = False
+        self._close_all_ground()
+
+    async def serve_until_stopped(self, listener: socket.socket) -> None:
+        stop_requested = asyncio.Event()
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
+            asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
+        await asyncio.start_unix_server(self._handle_connection, sock=listener)
+        await stop_requested.wait()
+        self._is_stopping = True
+        self._close_all_ground()
+        await asyncio.to_thread(self._mask_publisher.wait_for_all_acked, Duration(seconds=STOP_TIMEOUT_S))
+        self._node.destroy_node()
+        rclpy.shutdown()
+        # The interpreter's shutdown would end the lease's task, which uses the destroyed publisher.
+        os._exit(0)
+
+    async def _handle_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with contextlib.closing(writer):
+            try:
+                authenticate_peer(writer.get_extra_info("socket"))
+                if self._is_leased or self._is_stopping:
+                    writer.write(BUSY_REPLY)
+                    await asyncio.wait_for(reader.read(), LEASE_DURATION_S)
+                else:
+                    await self._serve_lease(reader, writer)
+            except Exception as error:  # No request may end the server.
+                self._node.get_logger().warning(f"the connection of a bridge has ended: {error!r}")
+
+    async def _serve_lease(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self._is_leased, header, expires_at_s = True, None, time.monotonic() + LEASE_DURATION_S
+        try:
+            while True:
+                expires_at_s, data = await asyncio.wait_for(read_request(reader), expires_at_s - time.monotonic())
+                if self._is_stopping:
+                    return
+                if not expires_at_s > time.monotonic():
+                    raise TimeoutError("the lease ended before its request arrived")
+                expires_at_s = min(expires_at_s, time.monotonic() + LEASE_DURATION_S)
+                if data:
+                    mask = deserialize_message(data, OccupancyGrid)
+                    header, self._frame_name = mask.header, mask.header.frame_id
+                    self._mask_publisher.publish(mask)
+                if header:
+                    self._heartbeat_publisher.publish(header)
+                writer.write(ACCEPTED_REPLY)
+        finally:
+            self._is_leased = False
+            self._close_all_ground()
+
+    def _close_all_ground(self) -> None:
+        header = Header(frame_id=self._frame_name, stamp=self._node.get_clock().now().to_msg())
+        self._mask_publisher.publish(build_closed_mask(header))
+
+
+async def read_request(reader: asyncio.StreamReader) -> tuple[float, bytes]:
+    expires_at_s, size_bytes = REQUEST_PREFIX.unpack(await reader.readexactly(REQUEST_PREFIX.size))
+    return expires_at_s, await reader.readexactly(size_bytes)
+
+
+def main() -> None:
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    rclpy.init(signal_handler_options=SignalHandlerOptions.NO)
+    node = Node("cairn_mask_server", start_parameter_services=False)
+    listener = socket.socket(socket.AF_UNIX)
+    try:
+        listener.bind(get_socket_address(node))
+    except OSError as error:
+        sys.exit(f"error: another mask server publishes {node.resolve_topic_name(MASK_TOPIC)}: {error}")
+    asyncio.run(MaskServer(node).serve_until_stopped(listener))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,27 @@
+# One process publishes the ROS mask, under a lease
+
+Supersedes the watchdog of [ros-open-mask](ros-open-mask.md), and ends what [late-subscriber-gets-open-mask](late-subscriber-gets-open-mask.md) and
+[ros-stop-misses-paused-subscriber](ros-stop-misses-paused-subscriber.md) left open. The work is a model's, and all figures are from real processes on a loaded host.
+
+**Problem.** Six bugs had two causes. Two processes published on one latched topic, which ROS does not order. And the watchdog exited, so it had to guess when every subscriber had its mask.
+
+**Decision.** One server publishes, and never exits by itself. The bridge sends it masks over a Unix socket, each request with the end of a lease of 5 s. A disconnection or an expiry closes all ground.
+That deletes the counting of subscribers, the waits for delivery, and the repeats after 0.2 s and 10 s.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Only one server | An abstract socket per domain and topic: the kernel admits one owner, and frees it at a kill. Both ends check the other's user. | A file, which needs a directory that both know, and cleaning |
+| The lease's end | An absolute monotonic time, from the main thread's last activity. A hang of that thread then needs no code of its own. | A duration, which a request that waited in the socket would extend |
+| A hung server | The bridge kills it after 5 s without a reply, and starts another | A second publisher, which is the old bug |
+| Two bridges | The first keeps the lease, and the second reports an error | The newest wins: two live bridges would alternate |
+| SIGTERM | It closes the mask, waits for acknowledgements, and exits | Ignoring it, which makes a service manager wait for its timeout |
+| The heartbeat | The mask's header, so that a subscriber that reconnects does not trust its old mask | An empty message |
+
+**Results.** A subscriber had the closed mask 0.1 s after a kill of the bridge. One that was paused from 25 s before a stop until 65 s after it had it 0.2 s after resuming. Each was measured once.
+
+**Wrong guess.** The first test of a dropped subscriber also passed with the watchdog, which always waited for at least one subscriber. With a second, healthy subscriber it fails there.
+
+**Cost and limits.** The server keeps 75 MB after the bridge has ended. A stopped bridge closes all ground with 100, also if `unverified_cost` is lower. While the server itself hangs, a new subscriber can get the last mask for about 5 s.
+Nothing can reach a subscriber that is cut off, or whose bridge and server are killed together: it must enforce the heartbeat's timeout itself.
+
+**Tests.** In tests/test_ros.py: the late and the dropped subscriber, which fail on 0.4.0, and those of the server and the heartbeat.
