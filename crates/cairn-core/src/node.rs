@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
-use cairn_model::completeness::HeaderExtent;
+use cairn_model::completeness::{ClaimBounds, HeaderExtent};
 use cairn_model::fix::Fix;
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::item::Item;
@@ -204,8 +204,7 @@ impl Node {
         for link in services.links.drain_modified() {
             services.counters.control_bytes_sent += link.flush(now, is_stored, actions);
         }
-        let is_catching_up = self.has_unlisted_peers || self.role.get_archive().is_some_and(Archive::is_catching_up);
-        headers::poll_actions(services, is_catching_up, actions);
+        headers::poll_actions(services, self.has_unlisted_peers, actions);
     }
 
     /// Appends the next transfers to `peer` until their sizes reach `credit_bytes`; the last may exceed it.
@@ -248,6 +247,11 @@ impl Node {
     /// excludes them from its answers' claims before it performs those actions.
     pub fn header_gaps(&self) -> &Arc<[HeaderExtent]> {
         self.services.headers.gaps()
+    }
+
+    /// Returns what the other stations' states permit this station to claim, in its own answers too.
+    pub fn claim_bounds(&self) -> Option<&ClaimBounds> {
+        self.services.headers.claim_bounds()
     }
 
     /// Notes whether this station has refused a peer that its manifest may wrongly lack. It issues no claim meanwhile.

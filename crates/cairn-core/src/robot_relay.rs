@@ -436,6 +436,7 @@ impl RobotRelay {
             entries.extend(receipts.into_iter().chain(records.iter_kind(RecordKind::ARCHIVE).map(to_version)));
         }
         if state.takes_records {
+            entries.extend(records.iter_kind(RecordKind::STATION_STATE).map(to_version));
             let bookings = records.iter_subjects(RecordKind::BOOKING, RELAY_SUBJECT_BIT..=2 * RELAY_SUBJECT_BIT - 1);
             entries.extend(list_all_within(bookings, MAX_BOOKING_SHARE * pass_bytes).unwrap_or_default());
         }

@@ -42,6 +42,10 @@ pub struct Status {
     pub is_catching_up: bool,
     /// The stations with which a station has yet to compare state, or from which it awaits payloads without a link.
     pub awaited_stations: Vec<NodeId>,
+    /// The stations of which a station has no current state. It names itself until it has replaced the headers of a loss.
+    pub unheard_stations: Vec<NodeId>,
+    /// The latest `complete_through` that a station can give.
+    pub complete_through: Option<Timestamp>,
     /// The observations that a station knows to exist, and lacks.
     pub missing_count: u64,
     /// The part of `missing_count` that the station has lost or refused, or lacked on a new or restored disk.

@@ -46,6 +46,29 @@ pub struct CompletenessMark {
     /// See [`crate::header_message::HeaderClaim::valid_from`]. Release 0.2.0 left it out.
     #[prost(int64, optional, tag = "7")]
     pub valid_from: Option<Timestamp>,
+    #[prost(message, optional, tag = "8")]
+    pub basis: Option<ClaimBasis>,
+}
+
+/// Whose states a station had when it made a claim. Release 0.4.0 neither states nor repeats it.
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+pub struct ClaimBasis {
+    /// The stations whose states the claim may lack.
+    #[prost(uint32, repeated, tag = "1")]
+    pub unheard_stations: Vec<u32>,
+    /// The states of the others are at most this much older than the claim's `through`.
+    #[prost(uint64, tag = "2")]
+    pub delay_ms: u64,
+}
+
+/// What the other stations' states permit a station to claim.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClaimBounds {
+    /// [`UNLIMITED_SINCE`] unless the station lacks old headers, of any ground.
+    pub since: Timestamp,
+    /// [`Timestamp::MAX`] if it depends on no other station.
+    pub through: Timestamp,
+    pub basis: ClaimBasis,
 }
 
 /// A statement about one kind covers only the headers that were captured after `since`.
@@ -164,13 +187,14 @@ pub fn has_undone_retraction(previous_hashes: &[u64], current_hashes: &[u64]) ->
 
 /// The node holds every header of the area and kind, captured after `since`, that `station` held at `through`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Completeness {
+pub struct Completeness<'a> {
     pub station: NodeId,
     pub since: Timestamp,
     pub through: Timestamp,
+    pub basis: Option<&'a ClaimBasis>,
 }
 
-impl Completeness {
+impl Completeness<'_> {
     /// Returns whether a query with `query_since` matches captures that are too old for this statement.
     pub fn lacks_history(&self, query_since: Option<Timestamp>) -> bool {
         self.since > UNLIMITED_SINCE && query_since.is_none_or(|query_since| query_since <= self.since)
@@ -209,8 +233,8 @@ impl<'a> AreaMarks<'a> {
     }
 
     /// Returns the best statement for a query with `query_since`. For a kind that is not distinct, it is about summaries.
-    pub fn find_completeness(&self, kind: KindId, query_since: Option<Timestamp>) -> Option<Completeness> {
-        let evaluate_mark = |(mark, has_history): &(&CompletenessMark, bool)| {
+    pub fn find_completeness(&self, kind: KindId, query_since: Option<Timestamp>) -> Option<Completeness<'a>> {
+        let evaluate_mark = |(mark, has_history): &(&'a CompletenessMark, bool)| {
             let since = mark.kinds.iter().find(|entry| entry.kind == u32::from(kind.0))?.since;
             let since = if *has_history { UNLIMITED_SINCE } else { since };
             let lacks_headers =
@@ -219,6 +243,7 @@ impl<'a> AreaMarks<'a> {
                 station: NodeId(mark.station as u16),
                 since,
                 through: mark.through,
+                basis: mark.basis.as_ref(),
             })
         };
         self.marks.iter().filter_map(evaluate_mark).max_by_key(|found| {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use crate::Timestamp;
 use crate::alias::{Alias, EncodedAliasSet, StreamId};
-use crate::completeness::KindSince;
+use crate::completeness::{ClaimBasis, KindSince};
 use crate::message::Message;
 
 /// The sequence numbers in one [`AliasWord`].
@@ -195,7 +195,7 @@ pub struct HeaderClaim {
     pub station: u32,
     #[prost(int64, tag = "3")]
     pub through: Timestamp,
-    /// When the station started or finished catching up. The claim also holds for any `through` from then on.
+    /// When the station started, or last withdrew its claims. The claim also holds for any `through` from then on.
     #[prost(int64, tag = "4")]
     pub valid_from: Timestamp,
     /// The sender's clock, which the receiver compares with its own.
@@ -219,6 +219,8 @@ pub struct HeaderClaim {
     /// See [`crate::completeness::COMPLETENESS_VERSION`].
     #[prost(uint32, tag = "12")]
     pub version: u32,
+    #[prost(message, optional, tag = "13")]
+    pub basis: Option<ClaimBasis>,
 }
 
 /// A set of aliases among 64 consecutive ones: bit `i` of `bits` stands for sequence `64 * index + i`.

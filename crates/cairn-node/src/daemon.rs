@@ -208,6 +208,7 @@ fn build_snapshot(assembler: &Assembler) -> Snapshot {
         operator_pages: assembler.get_pages(),
         is_catching_up: true,
         header_gaps: Arc::default(),
+        claim_bounds: None,
         clock_comparison: None,
         latest_fix: None,
         pending_deletions: Arc::default(),

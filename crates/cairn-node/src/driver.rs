@@ -338,6 +338,9 @@ impl Driver {
             if !Arc::ptr_eq(self.node.header_gaps(), &self.handle.snapshot.load().header_gaps) {
                 self.update_snapshot(|snapshot, _| snapshot.header_gaps = self.node.header_gaps().clone());
             }
+            if self.node.claim_bounds() != self.handle.snapshot.load().claim_bounds.as_ref() {
+                self.update_snapshot(|snapshot, _| snapshot.claim_bounds = self.node.claim_bounds().cloned());
+            }
             self.publish_catching_up();
             let (comparison, latest_fix) = (self.node.get_clock_comparison(), self.node.get_latest_fix());
             let snapshot = self.handle.snapshot.load();

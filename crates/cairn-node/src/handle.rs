@@ -9,7 +9,7 @@ use cairn_core::status::ClockComparison;
 use cairn_core::status::{CustodyState, Explanation, Status};
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
-use cairn_model::completeness::HeaderExtent;
+use cairn_model::completeness::{ClaimBounds, HeaderExtent};
 use cairn_model::fix::Fix;
 use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::frame::Frame;
@@ -80,6 +80,8 @@ pub struct Snapshot {
     pub is_catching_up: bool,
     /// See [`Node::header_gaps`].
     pub header_gaps: Arc<[HeaderExtent]>,
+    /// See [`Node::claim_bounds`].
+    pub claim_bounds: Option<ClaimBounds>,
     pub clock_comparison: Option<ClockComparison>,
     /// A robot's position, and its time.
     pub latest_fix: Option<Fix>,

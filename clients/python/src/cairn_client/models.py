@@ -127,6 +127,10 @@ class KindCoverage(BaseModel):
     """The node has every header captured after this time that `complete_station` held at `complete_through`."""
     complete_through: datetime | None = None
     complete_station: str | None = None
+    unheard_stations: list[str] | None = None
+    """The stations whose state `complete_station` lacked. With at most one, the answer has every saved hazard."""
+    complete_delay_s: float | None = None
+    """Its states of the other stations may be this much older than `complete_through`. 0 over terrestrial links."""
     lacks_history: bool = True
     """The kind is distinct, and `complete_since` does not reach back as far as the query does."""
     known: KnownAmount = KnownAmount()
@@ -317,6 +321,14 @@ class Archive(BaseModel):
     unrecovered_count: int = 0
 
 
+class StationClaims(BaseModel):
+    """What a station can tell robots about the completeness of their hazards."""
+
+    complete_through: datetime | None
+    unheard_stations: list[str]
+    max_unheard_stations: int
+
+
 class Status(BaseModel):
     node: str
     role: Role
@@ -332,6 +344,7 @@ class Status(BaseModel):
     backlog: Backlog
     storage: Storage
     archive: Archive | None = None
+    claims: StationClaims | None = None
     removals: dict[str, int]
     counters: dict[str, int]
     lost: list[str]

@@ -206,6 +206,14 @@ pub struct KindCoverage {
     pub complete_since: Option<Timestamp>,
     pub complete_through: Option<Timestamp>,
     pub complete_station: Option<String>,
+    /// The stations whose state `complete_station` lacked at `complete_through`. Only a hazard that no other station holds
+    /// can be missing, so with at most one, the answer has every saved hazard. Null without a claim, or for one that has
+    /// come from or through release 0.4.0.
+    #[serde(default)]
+    pub unheard_stations: Option<Vec<String>>,
+    /// Its states of the other stations may be this much older than `complete_through`. It is 0 over terrestrial links.
+    #[serde(default)]
+    pub complete_delay_s: Option<f64>,
     /// The kind is distinct, and older observations may be absent: `complete_since` is null, or does not reach back as
     /// far as the query does.
     #[serde(default)]

@@ -14,6 +14,17 @@ pub enum Role {
     Station,
 }
 
+/// What a station can tell robots about the completeness of their hazards.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct StationClaims {
+    /// The latest `complete_through` that it can give. Null while it makes no claim.
+    pub complete_through: Option<Timestamp>,
+    /// The stations of which it has no current state. It names itself until it has replaced the headers of a lost disk.
+    pub unheard_stations: Vec<String>,
+    /// With more unheard stations than this, `complete_through` stops advancing.
+    pub max_unheard_stations: usize,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     pub node: String,
@@ -41,6 +52,9 @@ pub struct Status {
     /// Present on a station that keeps packs in an object store.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub archive: Option<Archive>,
+    /// Present on a station.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub claims: Option<StationClaims>,
     pub removals: Removals,
     pub counters: Counters,
     /// The first 16 digits of the ids of this node's unsaved observations whose only known copy was corrupt.

@@ -89,13 +89,16 @@ pub fn handle_tick(services: &mut Services, role: &mut dyn RoleHandler) {
 }
 
 /// Appends the exchange's actions, after balancing its space with that of the payloads.
-pub fn poll_actions(services: &mut Services, is_catching_up: bool, actions: &mut Vec<Action>) {
+pub fn poll_actions(services: &mut Services, suspends_claims: bool, actions: &mut Vec<Action>) {
     let Services { context, inventory, links, headers, counters, .. } = services;
     headers.set_spare_bytes(inventory.get_spare_bytes());
     inventory.set_header_bytes(headers.get_excess_bytes());
-    headers.set_catching_up(is_catching_up, context.now);
+    headers.set_claims_suspended(suspends_claims, context.now);
     headers.poll_actions(context.now, actions);
     while let Some(peer) = headers.pop_due_peer() {
+        if context.role == Role::Station {
+            headers.set_claim_withheld(peer, links[peer].exchange().blocks_claims());
+        }
         while let Some(max_bytes) = links[peer].scheduler().get_header_limit_bytes()
             && let Some((action, size_bytes)) = headers.poll_message(peer, max_bytes, context.now)
         {

@@ -25,6 +25,8 @@ pub fn build_status(services: &Services, role: &dyn RoleHandler) -> Status {
         awaited_stations: role.get_archive().map_or_else(Vec::new, |archive| {
             archive.list_awaited_stations(&services.create_archive_view(), |peer| services.links.get(peer).is_some())
         }),
+        unheard_stations: services.headers.unheard_stations().to_vec(),
+        complete_through: services.headers.claim_bounds().map(|bounds| bounds.through.min(services.context.now)),
         missing_count: count_missing(services, role),
         unrecovered_count: role.get_archive().map_or(0, |archive| archive.count_unrecovered()),
         live_stream_count: inventory.held().count_streams() as u64,

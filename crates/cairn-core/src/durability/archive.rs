@@ -15,6 +15,7 @@
 //! [`ArchiveChange`] from [`Archive::poll_changes`] before it starts a transaction.
 
 mod lookup;
+mod losses;
 mod outage;
 mod review;
 
@@ -32,6 +33,8 @@ use cairn_model::sequence_set::SequenceSet;
 use cairn_model::storage::{RetiredSelection, RetiredStream, Transaction, Unreadable};
 use prost::Message as _;
 
+pub use self::losses::HeaderLoss;
+use self::losses::HeaderRepair;
 use super::completeness::Completeness;
 use super::incarnations::IncarnationLog;
 use super::issuer::{ReceiptIssuer, SignerRank, encode_sequences};
@@ -126,6 +129,8 @@ struct StoredArchive {
     /// The station has had no link since its start, so no other node has its incarnations record.
     #[prost(bool, tag = "8")]
     is_record_unshared: bool,
+    #[prost(message, optional, tag = "9")]
+    header_repair: Option<HeaderRepair>,
 }
 
 /// What a station's store has of the archive at a start, apart from the inventory and the records.
@@ -147,6 +152,9 @@ pub struct Archive {
     changes: Vec<ArchiveChange>,
     /// Payloads found corrupt since the last [`Self::poll_changes`], which announces them together.
     unannounced_losses: AliasSet,
+    /// The announced losses since the start, and some that have been repaired.
+    lost: AliasSet,
+    header_repair: Option<HeaderRepair>,
     /// Held payloads that the store has indexed from packs, and not yet read back.
     unverified: AliasSet,
     unreadable: Unreadable,
@@ -199,6 +207,8 @@ impl Archive {
             entropy,
             changes: Vec::new(),
             unannounced_losses: AliasSet::new(),
+            lost: AliasSet::new(),
+            header_repair: stored.header_repair,
             unverified: AliasSet::new(),
             unreadable: Unreadable::default(),
             unsigned: AliasSet::new(),
@@ -454,6 +464,7 @@ impl Archive {
         let losses = std::mem::take(&mut self.unannounced_losses);
         if !losses.is_empty() {
             self.missing.insert_aliases(&losses);
+            self.lost.insert_all(&losses);
             if self.incarnations.record_loss(&losses, self.entropy.generate_nonce()) {
                 self.restart_signing(view);
             }
@@ -503,6 +514,7 @@ impl Archive {
             restoration: self.restoration.encode(),
             unreceipted_since: self.missing.get_unreceipted_since(),
             is_record_unshared: !self.is_record_shared,
+            header_repair: self.header_repair,
         };
         transaction.entries.push((EntryKey::Archive.to_bytes(), Some(stored.encode_to_vec().into())));
     }

@@ -220,6 +220,12 @@ impl Restoration {
         self.peers.iter().filter(|(_, peer)| peer.progress.is_none()).map(|(station, _)| *station)
     }
 
+    /// Returns the round by which `station` held every stream that is still retired, unless pages remain to be revived.
+    pub fn find_listed_round(&self, station: NodeId) -> Option<SigningRound> {
+        let peer = self.peers.get(&station)?;
+        peer.latest_round.filter(|_| peer.progress.as_ref().is_none_or(|progress| progress.cursor == 0))
+    }
+
     /// Returns the largest number of revived observations that one station has yet to receipt.
     pub fn count_unreceipted(&self) -> u64 {
         let counts = self.peers.values().filter_map(|peer| Some(peer.progress.as_ref()?.unreceipted.len()));

@@ -7,6 +7,7 @@
 //! | --- | --- | --- |
 //! | The station's table covers its archive | Each payload waits for a copy, has one, or has raised an omission. A stream stays in memory until a checkpoint that says so is on the disk. | `copies.rs` |
 //! | The station's table has the pending headers that it knows of | Each one that it deletes, or that another station lists as old, is listed until its payload arrives. One that the table lacks is a gap. | `pending.rs` |
+//! | The station has the other stations' headers | `through` and `since` stay within its [`ClaimBounds`]. | `station/horizons.rs` |
 //! | The station's table is current | `through` is no later than the start of a write that has succeeded. | [`StationClaims`] |
 //! | The sender has sent its table | Just before each claim, it compares its index with what the peer has listed, sent and been sent. | `queue.rs` |
 //! | The receiver has stored it | Each batch is counted once it is written whole. | `receiver.rs` |
@@ -19,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_model::Timestamp;
 use cairn_model::completeness::{
-    COMPLETENESS_VERSION, CompletenessMark, HeaderExtent, KindSince, UNLIMITED_SINCE, find_latest_gap,
+    COMPLETENESS_VERSION, ClaimBounds, CompletenessMark, HeaderExtent, KindSince, UNLIMITED_SINCE, find_latest_gap,
 };
 use cairn_model::fleet::NodeId;
 use cairn_model::grid::{Resolution, Tile};
@@ -134,8 +135,9 @@ fn iter_gap_tiles<'a>(
 /// The source of a station's claims.
 pub struct StationClaims {
     station: NodeId,
-    /// `None` while the station is catching up.
+    /// `None` while the station's manifest may be old.
     valid_from: Option<Timestamp>,
+    bounds: Option<ClaimBounds>,
     /// The start of the latest write that has changed the disk. A station whose writes fail or block cannot store what
     /// its peers send, so it claims nothing later.
     written_at: Option<Timestamp>,
@@ -159,6 +161,7 @@ impl StationClaims {
         Self {
             station,
             valid_from,
+            bounds: None,
             written_at,
             omissions,
             omission_count: 0,
@@ -186,8 +189,20 @@ impl StationClaims {
         self.omission_count
     }
 
-    pub fn set_catching_up(&mut self, is_catching_up: bool, now: Timestamp) {
-        self.valid_from = if is_catching_up { None } else { Some(self.valid_from.unwrap_or(now).min(now)) };
+    pub fn is_suspended(&self) -> bool {
+        self.valid_from.is_none()
+    }
+
+    pub fn bounds(&self) -> Option<&ClaimBounds> {
+        self.bounds.as_ref().filter(|_| !self.is_suspended())
+    }
+
+    pub fn set_bounds(&mut self, bounds: Option<ClaimBounds>) {
+        self.bounds = bounds;
+    }
+
+    pub fn set_suspended(&mut self, is_suspended: bool, now: Timestamp) {
+        self.valid_from = if is_suspended { None } else { Some(self.valid_from.unwrap_or(now).min(now)) };
     }
 
     pub fn record_omission(&mut self, kinds: KindSet, captured_at: Timestamp) {
@@ -226,12 +241,14 @@ impl StationClaims {
     /// `copied_at` is the last time at which the table reflected every held payload. The claim covers the history of
     /// those `requested_tiles` that have been copied.
     pub fn build_claim(&self, kinds: KindSet, requested_tiles: &[Tile], copied_at: Timestamp) -> Option<HeaderClaim> {
-        let through = copied_at.min(self.written_at?) - REPORT_MARGIN_MS;
-        let since = self.gaps_until.unwrap_or(UNLIMITED_SINCE);
+        let bounds = self.bounds.as_ref()?;
+        let through = bounds.through.min(copied_at.min(self.written_at?) - REPORT_MARGIN_MS);
+        let since = self.gaps_until.map_or(bounds.since, |gaps_until| gaps_until.max(bounds.since));
         let mut kinds: Vec<_> = iter_kind_indexes(kinds).map(|kind| KindSince { kind, since }).collect();
         self.omissions.raise_since(&mut kinds);
         // The margin leaves room for the claim's time in transit.
-        let has_valid_history = self.history_valid_from <= through - REPORT_MARGIN_MS;
+        let has_valid_history =
+            bounds.since == UNLIMITED_SINCE && self.history_valid_from <= through - REPORT_MARGIN_MS;
         let history_tiles = requested_tiles
             .iter()
             .filter(|tile| has_valid_history && self.has_history(**tile) && !self.gap_tiles.contains(tile));
@@ -242,6 +259,7 @@ impl StationClaims {
             kinds,
             history_tiles: GridIndexList::new(history_tiles.map(|tile| tile.0)),
             history_valid_from: self.history_valid_from,
+            basis: Some(bounds.basis.clone()),
             version: COMPLETENESS_VERSION,
             ..HeaderClaim::default()
         })
@@ -285,11 +303,12 @@ impl RobotMarks {
             kinds: claim.kinds,
             zones: select_zones(scope.zones().unwrap_or_default()),
             history_tiles: Vec::new(),
+            basis: claim.basis,
         };
         if claim.declared_kinds != mark.kinds || claim.history_tiles.is_some() {
             let history_tiles = claim.history_tiles.iter().flat_map(GridIndexList::iter).collect();
             let zones = select_zones(scope.declared_zones());
-            self.add_mark(CompletenessMark { kinds: claim.declared_kinds, zones, history_tiles, ..mark });
+            self.add_mark(CompletenessMark { kinds: claim.declared_kinds, zones, history_tiles, ..mark.clone() });
         }
         self.add_mark(mark);
     }
@@ -321,6 +340,7 @@ impl RobotMarks {
             valid_from: mark.valid_from?,
             kinds: mark.kinds.clone(),
             zones: Some(encode_zones(mark.zones.iter().copied().map(Zone))?),
+            basis: mark.basis.clone(),
             version: COMPLETENESS_VERSION,
             ..HeaderClaim::default()
         };
@@ -346,13 +366,21 @@ impl RobotMarks {
 /// The role's state.
 pub enum Claims {
     Station(StationClaims),
-    /// The claim that the satellite repeats, and the kinds of which it then took summaries. It is not persisted: the next
-    /// station supplies another.
+    /// The claim that the satellite repeats, and the kinds of which it then took summaries.
     Satellite(Option<(HeaderClaim, KindSet)>),
     Robot(RobotMarks),
 }
 
 impl Claims {
+    pub fn get_station(&self) -> Option<&StationClaims> {
+        if let Self::Station(claims) = self { Some(claims) } else { None }
+    }
+
+    /// Returns whether there is a claim from another node, which a start restores.
+    pub fn has_received(&self) -> bool {
+        matches!(self, Self::Satellite(Some(_))) || matches!(self, Self::Robot(marks) if !marks.0.is_empty())
+    }
+
     pub fn record_deletion(&mut self, deleted: &HeaderBlock, scope: &Scope, rules: &HeaderRules) {
         match self {
             Self::Station(claims) => {

@@ -12,7 +12,7 @@ use super::grouping::MAX_GROUP_DELAY_MS;
 use crate::timer::has_elapsed;
 
 /// The payloads whose headers one write copies. The store holds all their rows in memory, which a robot has little of.
-const COPY_ALIAS_COUNT: usize = 512;
+pub const COPY_ALIAS_COUNT: usize = 512;
 
 /// How a whole payload reached this node.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -185,11 +185,17 @@ impl PayloadCopies {
         Some(copied_at.min(self.limit_to_postponed(now)))
     }
 
+    /// Returns the payloads that wait for a copy, apart from those of the copy in progress.
+    pub fn collect_outstanding(&self) -> AliasSet {
+        let mut outstanding: AliasSet = self.postponed.iter().map(|(_, alias, _)| *alias).collect();
+        outstanding.insert_all(&self.uploads);
+        outstanding.insert_all(&self.others);
+        outstanding
+    }
+
     /// Notes which of `held` are copied. No copy may be in progress.
     pub fn record_checkpoint(&mut self, held: &AliasSet, all_kinds: KindSet) {
-        let postponed = self.postponed.iter().map(|(_, alias, _)| *alias).collect();
-        let copied = held.difference(&self.others).difference(&self.uploads).difference(&postponed);
-        self.copied = copied.to_encoded().encode_to_vec().into();
+        self.copied = held.difference(&self.collect_outstanding()).to_encoded().encode_to_vec().into();
         if !self.has_waiting() {
             self.copied_kinds = all_kinds;
         }

@@ -104,7 +104,10 @@ pub struct HeaderLink {
     allowance_bytes: Option<u64>,
     /// That of this node's latest request.
     request_limit: RequestLimit,
-    /// The unsent parts of that request. They precede all batches.
+    /// What the next request names beside the missing pending headers.
+    lacking: AliasSet,
+    is_claim_withheld: bool,
+    /// The unsent parts of the latest request. They precede all batches.
     outbox: VecDeque<Bytes>,
 }
 
@@ -119,6 +122,8 @@ impl HeaderLink {
             unannounced: None,
             allowance_bytes: None,
             request_limit: RequestLimit::Unlimited,
+            lacking: AliasSet::new(),
+            is_claim_withheld: false,
             outbox: VecDeque::new(),
         }
     }
@@ -143,6 +148,21 @@ impl HeaderLink {
         if !is_current {
             self.receiver.invalidate_request();
         }
+    }
+
+    pub fn set_claim_withheld(&mut self, is_withheld: bool) {
+        self.is_claim_withheld = is_withheld;
+    }
+
+    /// Makes the next request due, and asks in it for `lacking` at any age.
+    pub fn repeat_request(&mut self, lacking: AliasSet) {
+        self.lacking = lacking;
+        self.receiver.invalidate_request();
+    }
+
+    /// Returns the aliases that the peer's latest request names at any age.
+    pub fn get_pending_aliases(&self) -> Option<&AliasSet> {
+        self.sender.as_ref().map(|sender| &sender.queue().request().pending)
     }
 
     /// Returns the scope of this node's latest request.
@@ -212,6 +232,8 @@ impl HeaderLink {
         let can_continue = !self.settings.replies_to_requests();
         let space_bytes =
             if can_continue { table.get_requestable_bytes() / STORED_BYTES_PER_WIRE_BYTE } else { u64::MAX };
+        let mut missing = std::mem::take(&mut self.lacking);
+        missing.insert_all(&table.pending().missing().select_first(MAX_MISSING_ALIAS_COUNT));
         let request = HeaderRequest {
             lists_needed: self.settings.replies_to_requests(),
             max_bytes: Some(budget_bytes.min(space_bytes)).filter(|bytes| *bytes < u64::MAX),
@@ -220,9 +242,7 @@ impl HeaderLink {
             kind_hashes: rules.kind_hashes().to_vec(),
             global_aliases: (self.settings.role == Role::Satellite && can_continue)
                 .then(|| table.index().collect_global_aliases().to_encoded()),
-            missing_aliases: Some(table.pending().missing())
-                .filter(|it| !it.is_empty())
-                .map(|missing| missing.select_first(MAX_MISSING_ALIAS_COUNT).to_encoded()),
+            missing_aliases: (!missing.is_empty()).then(|| missing.to_encoded()),
             ..describe_request(table, &self.get_requested_scope(table), retention_start, now)
         };
         let parts = split_request(request, aliases).into_iter();
@@ -344,7 +364,8 @@ impl HeaderLink {
     }
 
     fn poll_claim(&mut self, table: &HeaderTable, rules: &HeaderRules, now: Timestamp) -> Option<Bytes> {
-        let sender = self.sender.as_mut().filter(|sender| self.settings.sends_claims() && sender.may_claim(rules))?;
+        let may_claim = self.settings.sends_claims() && !self.is_claim_withheld;
+        let sender = self.sender.as_mut().filter(|sender| may_claim && sender.may_claim(rules))?;
         let own = table.build_claim(rules, sender.queue().request().distinct_kinds, sender.history_tiles(), now)?;
         let mut claim = sender.poll_claim(own, table.index(), now)?;
         // Only the declared zones get headers of any age.

@@ -9,6 +9,7 @@
 //! them for [`Action::WriteHeaders`].
 
 mod claims;
+mod comparison;
 mod copies;
 mod eviction;
 mod fair_queue;
@@ -110,6 +111,8 @@ pub struct HeaderExchange {
     recent_requests: RecentRequests,
     checkpoint_timer: Timer,
     history_timer: Timer,
+    /// See [`Self::unheard_stations`].
+    unheard_stations: Vec<NodeId>,
     actions: Vec<Action>,
 }
 
@@ -135,6 +138,7 @@ impl HeaderExchange {
             recent_requests: RecentRequests::default(),
             checkpoint_timer: Timer::default(),
             history_timer: Timer::default(),
+            unheard_stations: Vec::new(),
             actions: Vec::new(),
         }
     }
@@ -275,8 +279,9 @@ impl HeaderExchange {
         self.apply_change(change, None);
     }
 
-    pub fn set_catching_up(&mut self, is_catching_up: bool, now: Timestamp) {
-        self.table.set_catching_up(is_catching_up, now);
+    /// Withdraws a station's claims for as long as its manifest may be old.
+    pub fn set_claims_suspended(&mut self, is_suspended: bool, now: Timestamp) {
+        self.table.set_claims_suspended(is_suspended, now);
     }
 
     /// A station with retired streams calls this after [`Self::set_fleet`], which was not told of them.
@@ -344,6 +349,7 @@ impl HeaderExchange {
         }
         if self.settings.role == Role::Station {
             self.table.review_pending(held, &self.rules, now);
+            self.table.split_comparison().1.review_requested(held);
         }
         if self.settings.role != Role::Robot || self.interest.is_some() {
             let change = self.table.remove_expired(&self.rules, now);
@@ -373,6 +379,10 @@ impl HeaderExchange {
             Some(HeaderBody::Request(part)) => {
                 let request = RequestMessage { request_id, peer_kinds, part };
                 link.receive_request(request, new_id, &mut self.recent_requests, &self.table, &self.rules, now)?;
+                if (self.settings.role, link.peer_role()) == (Role::Station, Role::Station) {
+                    let (index, comparison) = self.table.split_comparison();
+                    link.get_pending_aliases().inspect(|aliases| comparison.add_requested(aliases, index));
+                }
                 self.due_peers.insert(peer);
             }
             Some(HeaderBody::Batch(batch)) => self.receive_batch(peer, request_id, peer_kinds, batch, now),
@@ -487,7 +497,7 @@ impl HeaderExchange {
         let own_copies = is_robot_copy.then(|| Vec::from_iter(change.arrivals.iter().filter(is_own).copied()));
         let served_stations = sender.and_then(|sender| self.station_neighbors.get(&sender));
         // Each station copies the headers of the payloads that it stores.
-        let is_station_copy = self.settings.role == Role::Station && sender.is_none();
+        let is_station_copy = self.settings.role == Role::Station && sender.is_none() && !change.is_requested;
         for (peer, link) in &mut self.links {
             let is_served = Some(*peer) == sender
                 || served_stations.is_some_and(|stations| stations.contains(peer))

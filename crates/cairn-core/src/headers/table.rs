@@ -2,7 +2,7 @@
 //!
 //! Received batches are written as they arrive. All other writes run one at a time, in this order of urgency: a check
 //! of pending headers, deletions with the marks and state that match them, copies of held payloads' headers, copies of a tile's history, and a write
-//! of the state that only dates a station's claims. The last two take turns.
+//! of the state that only dates a station's claims. The last two take turns. Copies for other stations follow them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,7 +12,8 @@ use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet, EncodedAliasSet};
 use cairn_model::clock::{CLOCK_TOLERANCE_MS, has_stepped, is_plausible_time};
 use cairn_model::completeness::{
-    COMPLETENESS_VERSION, CompletenessMarks, KindSince, PendingHeaders, find_renumbered_kinds, has_undone_retraction,
+    COMPLETENESS_VERSION, ClaimBounds, CompletenessMarks, KindSince, PendingHeaders, find_renumbered_kinds,
+    has_undone_retraction,
 };
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::grid::Tile;
@@ -25,6 +26,7 @@ use cairn_model::zone::Zone;
 use prost::Message as _;
 
 use super::claims::{Claims, Omissions, RobotMarks, StationClaims, remove_summary_kinds};
+use super::comparison::Comparison;
 use super::copies::{PayloadCopies, PayloadCopy, PayloadSource};
 use super::eviction::{SourceLimits, lift_declared_limits, select_victims};
 use super::index::{HeaderIndex, IndexedBlock};
@@ -77,12 +79,18 @@ struct StoredState {
     /// [`PendingList::to_encoded`]. It applies under any manifest.
     #[prost(message, repeated, tag = "13")]
     pending: Vec<PendingHeaders>,
+    /// See [`Claims::Satellite`].
+    #[prost(message, optional, tag = "14")]
+    repeated_claim: Option<HeaderClaim>,
+    #[prost(uint64, tag = "15")]
+    repeated_summary_kinds: u64,
 }
 
 enum LocalWrite {
     Update { deletions: Vec<BlockKey>, copied: Bytes },
     CopyPayloads { copy: PayloadCopy },
     CopyTiles { tiles: Vec<Tile>, omission_count: u64 },
+    CopyRequested { aliases: AliasSet },
     ListPayloads,
     ListHeld { retention_start: Timestamp },
     CheckPending { check: PendingCheck },
@@ -94,11 +102,13 @@ pub struct TableChange {
     pub arrivals: Vec<Arrival>,
     /// What this node's requests have said no longer holds.
     pub invalidates_requests: bool,
+    /// The arrivals are copies that another station has requested.
+    pub is_requested: bool,
 }
 
 impl TableChange {
     fn from_invalidation(invalidates_requests: bool) -> Self {
-        Self { arrivals: Vec::new(), invalidates_requests }
+        Self { invalidates_requests, ..Self::default() }
     }
 }
 
@@ -117,6 +127,7 @@ pub struct HeaderTable {
     skipped_until: Omissions,
     copies: PayloadCopies,
     uncopied_tiles: BTreeSet<Tile>,
+    comparison: Comparison,
     /// Empty, except on a station.
     pending: PendingList,
     /// Whether `pending` or `index` has changed since [`Self::update_gaps`].
@@ -140,6 +151,8 @@ pub struct HeaderTable {
     is_write_outdated: bool,
     /// The latest reading of the clock that can have been right.
     clock_read_at: Option<Timestamp>,
+    /// Whether `clock_read_at` is from before the start.
+    is_clock_restored: bool,
     failed_at: Option<Timestamp>,
     expiry_timer: Timer,
     pending_timer: Timer,
@@ -176,7 +189,9 @@ impl HeaderTable {
         let omissions = Omissions::from_encoded(&state.omissions);
         let mut claims = match role {
             Role::Station => Claims::Station(StationClaims::new(node, omissions)),
-            Role::Satellite => Claims::Satellite(None),
+            Role::Satellite => {
+                Claims::Satellite(state.repeated_claim.take().map(|it| (it, KindSet(state.repeated_summary_kinds))))
+            }
             Role::Robot => Claims::Robot(RobotMarks::new(restored.marks.marks)),
         };
         let is_undone = has_undone_retraction(&state.retraction_hashes, rules.retraction_hashes());
@@ -211,6 +226,7 @@ impl HeaderTable {
             skipped_until: Omissions::from_encoded(&state.skipped_until),
             copies: PayloadCopies::new(archived, state.copied, KindSet(state.copied_kinds)),
             uncopied_tiles: BTreeSet::new(),
+            comparison: Comparison::default(),
             pending,
             has_outdated_gaps: true,
             pending_deletions: Vec::new(),
@@ -224,6 +240,7 @@ impl HeaderTable {
             was_pending_check: false,
             is_write_outdated: false,
             clock_read_at,
+            is_clock_restored: true,
             failed_at: None,
             expiry_timer: Timer::default(),
             pending_timer: Timer::default(),
@@ -262,6 +279,24 @@ impl HeaderTable {
         &self.pending
     }
 
+    pub fn split_comparison(&mut self) -> (&HeaderIndex, &mut Comparison) {
+        (&self.index, &mut self.comparison)
+    }
+
+    /// Returns the payloads that wait for a copy, or whose copy is being written.
+    pub fn collect_uncopied(&self) -> AliasSet {
+        let mut uncopied = self.copies.collect_outstanding();
+        if let Some(LocalWrite::CopyPayloads { copy }) = &self.write_in_progress {
+            uncopied.insert_all(&copy.aliases);
+        }
+        uncopied
+    }
+
+    /// Returns whether old headers of any ground may be added. In a fuller table, they could displace recent ones.
+    pub fn has_space_for_history(&self) -> bool {
+        self.get_allocated_bytes() < self.capacity_bytes / 2
+    }
+
     pub fn get_allocated_bytes(&self) -> u64 {
         self.index.allocated_bytes() + self.retracted.allocated_bytes()
     }
@@ -284,20 +319,27 @@ impl HeaderTable {
         self.scope = scope;
     }
 
-    pub fn set_catching_up(&mut self, is_catching_up: bool, now: Timestamp) {
+    pub fn set_claims_suspended(&mut self, is_suspended: bool, now: Timestamp) {
         if let Claims::Station(claims) = &mut self.claims {
-            claims.set_catching_up(is_catching_up, now);
+            claims.set_suspended(is_suspended, now);
+        }
+    }
+
+    pub fn set_claim_bounds(&mut self, bounds: Option<ClaimBounds>) {
+        if let Claims::Station(claims) = &mut self.claims {
+            claims.set_bounds(bounds);
         }
     }
 
     /// Takes a reading of the clock. If it has stepped back, even across a restart, all the clocks that dated the claims
     /// may have been ahead together, so the claims are withdrawn. A pause or a reset can hide such a step, so a satellite
-    /// withdraws its claim after those too. A robot would then have none after each start.
+    /// withdraws its claim after those too, though not for the time that it was switched off.
     pub fn apply_clock_reading(&mut self, now: Timestamp) -> TableChange {
+        let is_start = std::mem::take(&mut self.is_clock_restored);
         if let Claims::Satellite(claim) = &mut self.claims
-            && self.clock_read_at.is_some_and(|previous| has_stepped(previous, now))
+            && self.clock_read_at.is_some_and(|previous| has_stepped(previous, now) && !(is_start && now > previous))
         {
-            *claim = None;
+            self.needs_update |= claim.take().is_some();
         }
         if !is_plausible_time(now) {
             return TableChange::default();
@@ -310,8 +352,7 @@ impl HeaderTable {
             self.needs_update = true;
         }
         // A start can detect only a step that exceeds the time since the stored reading.
-        let has_marks = matches!(&self.claims, Claims::Robot(marks) if !marks.marks().is_empty());
-        self.needs_update |= has_marks && self.clock_timer.poll(now, CLOCK_TOLERANCE_MS);
+        self.needs_update |= self.claims.has_received() && self.clock_timer.poll(now, CLOCK_TOLERANCE_MS);
         // A claim that has waited through a pause is older than it seems, which would hide its sender's lead.
         TableChange::from_invalidation(is_step)
     }
@@ -336,6 +377,7 @@ impl HeaderTable {
         if is_undone || has_new_kinds {
             self.clear_skipped(rules);
             self.copies.restart_copies(held);
+            self.comparison = Comparison::default();
             (self.is_write_outdated, self.needs_update) = (true, true);
             if let Claims::Station(claims) = &mut self.claims {
                 claims.clear_history();
@@ -565,9 +607,14 @@ impl HeaderTable {
         match &mut self.claims {
             _ if self.renumbered_kinds.0 != 0 => {}
             Claims::Satellite(own) if sender_role != Role::Robot => {
-                let is_replaced = |(own, _): &(HeaderClaim, KindSet)| own.through < claim.through || own.through > now;
-                if sender_role == Role::Station || own.as_ref().is_none_or(is_replaced) {
+                // A station that has not heard of the others for a while has an older claim than the last one had.
+                let is_replaced = |(own, _): &(HeaderClaim, KindSet)| {
+                    let is_own_source = sender_role == Role::Station && own.station == claim.station;
+                    is_own_source || own.through < claim.through || own.through > now
+                };
+                if own.as_ref().is_none_or(is_replaced) {
                     *own = Some((claim, rules.get_summary_kinds()));
+                    self.needs_update = true;
                 }
             }
             Claims::Robot(marks) => {
@@ -627,7 +674,7 @@ impl HeaderTable {
         }
         self.remove_retracted(retracted, rules);
         let has_deletions = self.delete_blocks(renumbered, rules);
-        TableChange { arrivals, invalidates_requests: self.trim_if_full(rules) || has_deletions }
+        TableChange { arrivals, ..TableChange::from_invalidation(self.trim_if_full(rules) || has_deletions) }
     }
 
     pub fn set_capacity(&mut self, capacity_bytes: u64, rules: &HeaderRules) -> TableChange {
@@ -737,6 +784,7 @@ impl HeaderTable {
                 has_deletions = true;
             }
             if matches!(self.claims, Claims::Station(_)) {
+                self.comparison.record_deletion(*key, &block);
                 self.pending.add_block(*key, block);
                 self.has_outdated_gaps = true;
             }
@@ -790,6 +838,9 @@ impl HeaderTable {
             (local, HeaderWrite::CopyTiles { tiles })
         } else if needs_dating {
             self.build_update(Vec::new(), rules, now)
+        } else if let Some(aliases) = self.comparison.start_copy(self.has_space_for_history()) {
+            let write = HeaderWrite::CopyPayloads { aliases: aliases.clone(), min_captured_at: Timestamp::MIN };
+            (LocalWrite::CopyRequested { aliases }, write)
         } else if let Some(retention_start) = self.unchecked_retention_start.take() {
             // Whole blocks make long runs, which the store reads faster.
             let mut aliases = AliasSet::new();
@@ -828,7 +879,10 @@ impl HeaderTable {
         match &self.claims {
             Claims::Station(claims) => state.omissions = claims.omissions().to_encoded(),
             Claims::Robot(robot) => marks.marks = robot.marks().to_vec(),
-            Claims::Satellite(_) => {}
+            Claims::Satellite(Some((claim, summary_kinds))) => {
+                (state.repeated_claim, state.repeated_summary_kinds) = (Some(claim.clone()), summary_kinds.0)
+            }
+            Claims::Satellite(None) => {}
         }
         let local = LocalWrite::Update { deletions: deletions.clone(), copied: state.copied.clone() };
         (local, HeaderWrite::Update { deletions, marks, state: state.encode_to_vec().into() })
@@ -851,7 +905,7 @@ impl HeaderTable {
                     // The update lists the deleted blocks unchecked.
                     self.needs_update = true;
                 }
-                LocalWrite::ListPayloads | LocalWrite::ListHeld { .. } => {}
+                LocalWrite::CopyRequested { .. } | LocalWrite::ListPayloads | LocalWrite::ListHeld { .. } => {}
             }
             return TableChange::default();
         };
@@ -872,6 +926,16 @@ impl HeaderTable {
                 self.record_omission(KindSet(written.omitted_kinds), written.omitted_until);
                 written.unread.iter().for_each(|alias| self.copies.postpone_payload(alias, copy.source, now));
                 self.copies.finish_copy(copy, !self.is_write_outdated);
+            }
+            LocalWrite::CopyRequested { mut aliases } => {
+                let kept = written.blocks.iter().filter(|(key, block)| !is_retracted(*key, block, rules));
+                aliases
+                    .remove_all(&kept.flat_map(|(key, block)| key.to_word(block.get_member_bits()).iter()).collect());
+                if !self.is_write_outdated {
+                    self.comparison
+                        .record_unneeded(&aliases.difference(&written.unread).difference(self.index.known()));
+                }
+                return TableChange { is_requested: true, ..self.insert_blocks(written.blocks, rules, now) };
             }
             LocalWrite::ListPayloads => {
                 let uncopied_kinds = KindSet(rules.get_all_kinds().0 & !self.copies.copied_kinds().0);

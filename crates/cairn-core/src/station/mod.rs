@@ -7,12 +7,14 @@ mod backlog;
 mod candidates;
 mod claims;
 mod expedited_receipts;
+mod horizons;
 mod loader;
 mod placement;
 mod reachability;
 mod redundant;
 mod relay;
 mod replication;
+mod state;
 mod topology;
 mod upload_request;
 
@@ -46,6 +48,7 @@ use self::redundant::RedundantLoads;
 use self::relay::planner::Relay;
 use self::relay::request::RelayRequester;
 use self::replication::Replication;
+use self::state::StateExchange;
 use self::topology::Topology;
 use self::upload_request::UploadRequester;
 use crate::admission::eviction::{SpaceRequest, SpaceStatus, Tier};
@@ -82,6 +85,7 @@ const FIRST_COMPARISON_MS: i64 = 60_000;
 
 pub struct Station {
     archive: Archive,
+    states: StateExchange,
     candidates: CandidateLoader,
     replication: Replication,
     backbone: Backbone,
@@ -132,6 +136,7 @@ impl Station {
             backlog: ReplicationBacklog::default(),
             upload_review_timer: Timer::default(),
             archive: Archive::new(&services.create_archive_view(), restored),
+            states: StateExchange::new(services),
             candidates: CandidateLoader::default(),
             replication: Replication::default(),
             expedited_receipts: ExpeditedReceipts::default(),
@@ -449,6 +454,7 @@ impl RoleHandler for Station {
         self.archive
             .update_restoration_windows(|station| compute_relay_window_bytes(services, &self.topology, station));
         claims::handle_tick(&mut self.archive, services);
+        self.states.handle_tick(&mut self.archive, services);
         self.backlog.handle_tick(&services.context, &services.ledger, services.inventory.held());
         self.review_backbone(services);
         self.arrival_reporter.handle_tick(&services.context, &mut services.links);
@@ -488,6 +494,7 @@ impl RoleHandler for Station {
         }
         match event {
             LinkEvent::Opened if services.links[peer].is_backbone() => {
+                self.states.expedite_publication();
                 self.replication.send_digest(services, peer, false);
                 self.update_topology(services);
             }
@@ -645,9 +652,13 @@ impl RoleHandler for Station {
     }
 
     fn handle_record_change(&mut self, services: &mut Services, change: RecordChange) {
+        self.states.check_record(services, &change);
         match change {
             RecordChange::Accepted { record } if record.key.kind == RecordKind::BOOKING => {
                 self.apply_booking(services, &record)
+            }
+            RecordChange::Accepted { record } if record.key.kind == RecordKind::STATION_STATE => {
+                self.states.receive_state(&self.archive, services, &record)
             }
             RecordChange::Accepted { record } => {
                 if record.key.kind == RecordKind::RECEIPT {
@@ -670,6 +681,7 @@ impl RoleHandler for Station {
     fn handle_fleet_change(&mut self, services: &mut Services, has_new_values: bool) {
         self.topology.compute_routes(&services.context);
         self.archive.handle_fleet_change(&services.create_archive_view());
+        self.states.check_validity(services);
         if has_new_values {
             self.flood_order = FloodOrder::default();
             self.handle_candidate_change(services);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use cairn_client::{KindCoverage, KnownAmount};
 use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
-use cairn_model::completeness::{AreaMarks, Completeness, HeaderExtent, UNLIMITED_SINCE, find_latest_gap};
+use cairn_model::completeness::{AreaMarks, ClaimBounds, Completeness, HeaderExtent, UNLIMITED_SINCE, find_latest_gap};
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::header_codec::Summary;
 use cairn_model::known_coverage::{KindAmounts, KnownCoverage, estimate_recall};
@@ -87,11 +87,12 @@ fn collect_outside_payloads(store: &Store, area: &QueryArea, summaries: &[Summar
     Ok(envelopes.iter().flatten().map(|envelope| envelope.alias()).collect())
 }
 
-/// `station_gaps` covers the whole scan of `matches`, and is `None` if the node was catching up. `amounts` is indexed by kind.
+/// `station_claim` has a station's bounds from before the scan of `matches`, and its gaps during it. It is `None` if the
+/// node was catching up. `amounts` is indexed by kind.
 pub fn build_coverage(
     node: NodeId,
     fleet: &Fleet,
-    station_gaps: Option<&[HeaderExtent]>,
+    station_claim: Option<(&ClaimBounds, &[HeaderExtent])>,
     area: &QueryArea,
     query_since: Option<Timestamp>,
     matches: &Matches,
@@ -100,20 +101,26 @@ pub fn build_coverage(
     let now = matches.ranked_at;
     let tiles: Vec<_> = area.search_region().tiles.keys().copied().collect();
     let marks = AreaMarks::new(&matches.scan.completeness, &tiles, fleet);
-    let station_since =
-        station_gaps.map(|gaps| find_latest_gap(gaps, &tiles, fleet.model.resolution).unwrap_or(UNLIMITED_SINCE));
+    let station_claim = station_claim.map(|(bounds, gaps)| Completeness {
+        station: node,
+        since: find_latest_gap(gaps, &tiles, fleet.model.resolution).unwrap_or(UNLIMITED_SINCE).max(bounds.since),
+        through: bounds.through.min(now),
+        basis: Some(&bounds.basis),
+    });
     let (mut by_kind, mut queried_amounts, mut has_claims) = (BTreeMap::new(), Vec::new(), true);
     for coverage in &matches.ranking.coverage {
         let kind_index = usize::from(coverage.kind.0);
         let (kind, KindAmounts { known, on_board, .. }) = (&fleet.model.kinds[kind_index], amounts[kind_index]);
         let claim = match fleet.get_role(node) {
             _ if kind.is_distinct && matches.unreadable_kinds.contains(Some(coverage.kind)) => None,
-            Some(Role::Station) => station_since.map(|since| Completeness { station: node, since, through: now }),
+            Some(Role::Station) => station_claim,
             _ => marks.find_completeness(coverage.kind, query_since),
         };
         queried_amounts.push(amounts[kind_index]);
         has_claims &= claim.is_some();
         let header_claim = claim.filter(|_| kind.is_distinct);
+        let basis = header_claim.and_then(|claim| claim.basis);
+        let get_name = |station: &u32| get_node_name(fleet, NodeId(*station as u16));
         let converted = KindCoverage {
             distinct: kind.is_distinct,
             observation_count: coverage.item_count,
@@ -125,6 +132,8 @@ pub fn build_coverage(
             complete_since: header_claim.map(|claim| convert_time(claim.since)),
             complete_through: header_claim.map(|claim| convert_time(claim.through)),
             complete_station: header_claim.map(|claim| get_node_name(fleet, claim.station)),
+            unheard_stations: basis.map(|basis| basis.unheard_stations.iter().map(get_name).collect()),
+            complete_delay_s: basis.map(|basis| basis.delay_ms as f64 / 1000.0),
             lacks_history: kind.is_distinct && claim.is_none_or(|claim| claim.lacks_history(query_since)),
             known: KnownAmount {
                 observation_count: known.observation_count,

@@ -141,7 +141,18 @@ fn register_status(registry: &mut Registry, status: &Status) {
             ),
         ]
     });
-    for (name, help, value) in gauges.into_iter().chain(archive_gauges) {
+    let claim_gauges = status.claims.iter().flat_map(|claims| {
+        [
+            (
+                "unheard_stations",
+                "Stations of which this one has no current state",
+                claims.unheard_stations.len() as u64,
+            ),
+            ("max_unheard_stations", "More unheard stations stop the claims", claims.max_unheard_stations as u64),
+            ("claim_timestamp_seconds", "The latest complete_through, or 0", get_unix_s(claims.complete_through)),
+        ]
+    });
+    for (name, help, value) in gauges.into_iter().chain(archive_gauges).chain(claim_gauges) {
         registry.register(name, help, ConstGauge::new(value as f64));
     }
     let archive_totals = status.archive.iter().map(|archive| {

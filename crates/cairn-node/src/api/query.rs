@@ -52,8 +52,8 @@ fn compute_answer(context: &Context, request: &QueryRequest) -> ApiResult<Respon
     let is_catching_up = snapshot.is_catching_up || check.is_read_partial(node);
     // A gap may have begun or ended during the scan.
     let gaps = [&snapshot.header_gaps[..], &node.get_snapshot().header_gaps].concat();
-    let station_gaps = (!is_catching_up).then_some(&gaps[..]);
-    let coverage = build_coverage(node.id(), fleet, station_gaps, &area, query.since, &matches, &amounts);
+    let station_claim = snapshot.claim_bounds.as_ref().filter(|_| !is_catching_up).map(|bounds| (bounds, &gaps[..]));
+    let coverage = build_coverage(node.id(), fleet, station_claim, &area, query.since, &matches, &amounts);
 
     let mut contact_starts =
         snapshot.plan.iter_contacts(node.id(), now, Timestamp::MAX).map(|contact| contact.start_at);

@@ -1,8 +1,10 @@
 //! The node's own status.
 
 use axum::Json;
-use cairn_client::{Backlog, Counters, Pass, Removals, Status, Storage};
+use cairn_client::{Backlog, Counters, Pass, Removals, StationClaims, Status, Storage};
 use cairn_model::Timestamp;
+use cairn_model::clock::CLOCK_TOLERANCE_MS;
+use cairn_model::fleet::Role;
 use cairn_store::{Store, StoreError};
 
 use super::Api;
@@ -60,11 +62,25 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
         "this station awaits observations from or has yet to compare state with {}; revoke a station that will not return",
         awaited_names.join(", ")
     );
+    let claims = StationClaims {
+        complete_through: status.complete_through.map(convert_time),
+        unheard_stations: list_node_names(fleet, &status.unheard_stations),
+        max_unheard_stations: fleet.max_unheard_stations,
+    };
+    let has_stopped_claims = claims.unheard_stations.len() > claims.max_unheard_stations
+        && status.complete_through.is_some_and(|through| through < now - CLOCK_TOLERANCE_MS);
+    let claim_warning = format!(
+        "this station's claims have stopped, so robots' checks fail: it has no current state of {}, and \
+         max_unheard_stations is {}",
+        claims.unheard_stations.join(", "),
+        claims.max_unheard_stations
+    );
     let conditions = [
         (clock_error_s != 0, clock_warning.as_str()),
         (member.is_revoked, "this node is revoked"),
         (status.is_catching_up, "this station is catching up, and may lack observations; see missing_count"),
         (!awaited_names.is_empty(), comparison_warning.as_str()),
+        (has_stopped_claims, claim_warning.as_str()),
         (status.is_full, "storage is full, and new data is refused"),
         (!status.lost.is_empty(), "the only known copy of an unsaved observation was corrupt; see lost"),
         (now < fleet.created_at, "the clock is earlier than the creation of the fleet"),
@@ -95,6 +111,7 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
         },
         archive: archive
             .map(|archive| cairn_client::Archive { unrecovered_count: status.unrecovered_count, ..archive }),
+        claims: (member.role == Role::Station).then_some(claims),
         removals: Removals {
             evicted: counters.evicted_count,
             evicted_partial: counters.evicted_partial_count,

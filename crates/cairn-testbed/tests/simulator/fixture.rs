@@ -63,7 +63,7 @@ pub fn build_scenario(observation_count: u32, size_bytes: u32) -> Scenario {
     }
 }
 
-fn build_contact(period: Range<f64>, node_a: NodeId, node_b: NodeId, rate_bps: u64) -> ContactRow {
+pub fn build_contact(period: Range<f64>, node_a: NodeId, node_b: NodeId, rate_bps: u64) -> ContactRow {
     ContactRow {
         start_s: period.start,
         end_s: period.end,

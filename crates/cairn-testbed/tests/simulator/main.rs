@@ -2,6 +2,7 @@
 
 mod backpressure;
 mod caveats;
+mod claims;
 mod contract;
 mod durability;
 mod faults;

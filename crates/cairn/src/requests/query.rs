@@ -94,7 +94,12 @@ fn format_completeness(coverage: &KindCoverage) -> String {
         UNLIMITED_SINCE => "all".into(),
         _ => format!("only since {}", format_time(since)),
     };
-    format!("{period}, as of {} at {station}", format_time(through))
+    let mut parts = vec![format!("{period}, as of {} at {station}", format_time(through))];
+    let unheard_stations = coverage.unheard_stations.as_ref().filter(|stations| !stations.is_empty());
+    parts.extend(unheard_stations.map(|stations| format!("without {}", stations.join(", "))));
+    let delay_s = coverage.complete_delay_s.filter(|delay_s| *delay_s > 0.0);
+    parts.extend(delay_s.map(|delay_s| format!("other stations up to {delay_s:.0} s earlier")));
+    parts.join("; ")
 }
 
 pub fn format_answer(answer: &Answer) -> String {

@@ -2,6 +2,7 @@
 //! slow machine only makes them longer.
 
 mod answers;
+mod claims;
 mod clocks;
 mod completeness;
 mod disks;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::{Buf, BufMut, Bytes};
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet, StreamId};
-use cairn_model::completeness::{AreaMarks, Completeness, CompletenessMarks};
+use cairn_model::completeness::{AreaMarks, ClaimBounds, Completeness, CompletenessMarks, UNLIMITED_SINCE};
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::grid::{Cell, Position, Resolution, Tile};
 use cairn_model::header_block::{BlockKey, HeaderBlock, HeaderEntry, get_header_allocated_bytes};
@@ -133,8 +133,9 @@ pub struct TestNode {
 }
 
 impl TestNode {
-    pub fn find_completeness(&self, manifest: &Fleet, site: u32, kind: KindId) -> Option<Completeness> {
-        AreaMarks::new(&self.marks, &[get_tile(site)], manifest).find_completeness(kind, None)
+    pub fn find_completeness(&self, manifest: &Fleet, site: u32, kind: KindId) -> Option<Completeness<'static>> {
+        let found = AreaMarks::new(&self.marks, &[get_tile(site)], manifest).find_completeness(kind, None)?;
+        Some(Completeness { station: found.station, since: found.since, through: found.through, basis: None })
     }
 
     pub fn has_small_table(&self) -> bool {
@@ -402,7 +403,9 @@ impl TestFleet {
         for peer in node.exchange.poll_history_peers(now) {
             node.exchange.set_history_tiles(peer, missing_history.clone());
         }
-        node.exchange.set_catching_up(node.is_catching_up, now);
+        node.exchange.set_claims_suspended(node.is_catching_up, now);
+        let bounds = ClaimBounds { since: UNLIMITED_SINCE, through: Timestamp::MAX, basis: Default::default() };
+        node.exchange.set_claim_bounds(Some(bounds), Vec::new());
         node.exchange.handle_tick(&node.collect_live(), now);
         node.exchange.poll_actions(now, &mut actions);
         while let Some(peer) = node.exchange.pop_due_peer() {
@@ -512,7 +515,7 @@ impl TestFleet {
     }
 
     /// Returns what a query of `site` on `robot` would say under the newest manifest.
-    pub fn find_completeness(&self, robot: NodeId, site: u32, kind: KindId) -> Option<Completeness> {
+    pub fn find_completeness(&self, robot: NodeId, site: u32, kind: KindId) -> Option<Completeness<'static>> {
         self.nodes[robot.index()].find_completeness(&self.manifest, site, kind)
     }
 

@@ -1,0 +1,86 @@
+//! What a station's own losses and retired streams mean for its claims about headers.
+//!
+//! A new disk counts as a loss, because it cannot tell a first start from a wipe whose witnesses are all unreachable.
+
+use cairn_model::alias::AliasSet;
+use cairn_model::claim::PeerSummary;
+use cairn_model::fleet::Role;
+
+use super::{Archive, ArchiveChange};
+use crate::context::Context;
+
+/// Which headers a station may lack because of a loss, in ascending order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, prost::Enumeration)]
+#[repr(i32)]
+pub enum HeaderLoss {
+    None = 0,
+    /// Only those that are older than the retention.
+    History = 1,
+    All = 2,
+}
+
+/// How far the station has replaced the headers of one loss. Recovering the payloads can take months longer.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct HeaderRepair {
+    /// See [`cairn_model::claim::DiskHistory::loss_id`].
+    #[prost(fixed64, tag = "1")]
+    loss_id: u64,
+    #[prost(enumeration = "HeaderLoss", tag = "2")]
+    remaining: i32,
+}
+
+impl Archive {
+    fn find_loss_id(&self) -> Option<u64> {
+        self.incarnations.get_record().history.as_ref().filter(|it| it.is_recovering).map(|history| history.loss_id)
+    }
+
+    pub fn get_header_loss(&self) -> HeaderLoss {
+        let Some(loss_id) = self.find_loss_id() else { return HeaderLoss::None };
+        self.header_repair.filter(|repair| repair.loss_id == loss_id).map_or(HeaderLoss::All, |it| it.remaining())
+    }
+
+    pub fn has_unindexed_packs(&self) -> bool {
+        self.has_unindexed_packs
+    }
+
+    /// Notes that the station lacks at most the headers of `remaining`.
+    pub fn limit_header_loss(&mut self, remaining: HeaderLoss) {
+        if let Some(loss_id) = self.find_loss_id().filter(|_| remaining < self.get_header_loss()) {
+            self.header_repair = Some(HeaderRepair { loss_id, remaining: remaining.into() });
+            self.changes.push(ArchiveChange::CommitNeeded);
+        }
+    }
+
+    /// Returns the payloads that the station is known to have lost, and still waits for.
+    pub fn collect_lost(&mut self) -> AliasSet {
+        self.lost.insert_all(self.incarnations.get_lost());
+        self.lost = self.lost.intersection(self.missing.get_awaited());
+        self.lost.clone()
+    }
+
+    /// Returns those of `aliases` that retired streams hold, and whether that is all. If not, it schedules lookups.
+    pub fn find_retired(&mut self, aliases: &AliasSet) -> (AliasSet, bool) {
+        let unresolved_count =
+            aliases.iter_streams().filter(|(stream, _)| !self.streams.resolve_stream(*stream)).count();
+        (aliases.intersection(self.streams.cached_payloads()), unresolved_count == 0)
+    }
+
+    /// Returns an entry for each other station, unless no stream is retired. By its `complete_round`, that station held
+    /// every stream that is retired here.
+    pub fn list_retired_rounds(&self, context: &Context) -> Vec<PeerSummary> {
+        let stations = context.fleet().iter_role(Role::Station).filter(|_| self.count_retired_items() > 0);
+        let summarize_peer = |station| PeerSummary {
+            complete_round: self.restoration.find_listed_round(station),
+            station: station.0.into(),
+            incarnation: 0,
+        };
+        stations.map(summarize_peer).collect()
+    }
+
+    /// Takes another station's [`Self::list_retired_rounds`].
+    pub fn may_lack_retired(&self, context: &Context, rounds: &[PeerSummary]) -> bool {
+        let round =
+            rounds.iter().find(|peer| peer.station == u32::from(context.id().0)).and_then(|it| it.complete_round);
+        !rounds.is_empty() && round.and_then(|round| self.incarnations.get_record().locate_round(round)).is_none()
+    }
+}

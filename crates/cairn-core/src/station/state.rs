@@ -1,0 +1,301 @@
+//! The *states* by which stations tell each other what they hold, and from which each derives its [horizons](super::horizons).
+//!
+//! A state is a signed record, so it reaches distant stations through others and through satellites. It lists aliases,
+//! whether their kind is distinct or not, because those form long runs. A reader learns that one is not distinct from its
+//! summary, which travels with the headers.
+
+use std::cell::LazyCell;
+use std::collections::BTreeMap;
+
+use cairn_model::Timestamp;
+use cairn_model::alias::{AliasSet, EncodedAliasSet};
+use cairn_model::claim::PeerSummary;
+use cairn_model::clock::{has_stepped, is_in_future};
+use cairn_model::completeness::ClaimBounds;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::record::{Record, RecordKind};
+use prost::Message as _;
+
+use super::horizons::{Horizon, HorizonLimits, Horizons, WaitingState};
+use crate::durability::archive::{Archive, HeaderLoss};
+use crate::services::{RecordChange, Services};
+use crate::timer::Timer;
+
+/// The period of a station's states grows with their size, between these limits. It adds to the age of every claim.
+const MIN_PERIOD_MS: i64 = 10_000;
+const MAX_PERIOD_MS: i64 = 60_000;
+const PERIOD_PER_BYTE_MS: i64 = 20;
+/// A route that takes longer than this explains no delay.
+const MAX_DELAY_CYCLES: i64 = 8;
+/// A satellite's state of a station can be older than the end of their pass by this fraction of a cycle.
+const PASS_MARGIN_DIVISOR: i64 = 16;
+/// [`HorizonLimits::max_history_wait_ms`] is this fraction of a cycle.
+const HISTORY_WAIT_DIVISOR: i64 = 4;
+
+/// The body of [`RecordKind::STATION_STATE`].
+#[derive(Clone, PartialEq, prost::Message)]
+struct StationState {
+    /// By the author's clock.
+    #[prost(int64, tag = "1")]
+    signed_at: Timestamp,
+    /// The state covers every payload that the author held this long before `signed_at`.
+    #[prost(uint64, tag = "2")]
+    lag_ms: u64,
+    /// By station: `signed_at` of the newest state that the author has of it. This state is later, whatever the clocks say.
+    #[prost(btree_map = "uint32, int64", tag = "3")]
+    echoes: BTreeMap<u32, Timestamp>,
+    /// See [`crate::headers::HeaderExchange::compute_rules_digest`].
+    #[prost(fixed64, tag = "4")]
+    rules_digest: u64,
+    #[prost(enumeration = "HeaderLoss", tag = "5")]
+    loss: i32,
+    /// See [`Horizons::confirm_repairs`].
+    #[prost(enumeration = "HeaderLoss", tag = "10")]
+    confirmed_loss: i32,
+    /// The headers and summaries within the retention, which the ordinary exchange supplies.
+    #[prost(message, required, tag = "6")]
+    recent: EncodedAliasSet,
+    /// The other payloads of live streams.
+    #[prost(message, required, tag = "7")]
+    old: EncodedAliasSet,
+    /// No payload outside `recent` was captured later. `None` if there is none, in retired streams either.
+    #[prost(int64, optional, tag = "8")]
+    old_until: Option<Timestamp>,
+    /// The stations that may lack retired streams, with the round from which they do not. See [`Archive::list_retired_rounds`].
+    #[prost(message, repeated, tag = "9")]
+    retired_rounds: Vec<PeerSummary>,
+}
+
+pub struct StateExchange {
+    horizons: Horizons,
+    /// The rules under which `horizons` and `excused` hold.
+    rules_digest: u64,
+    clock_read_at: Timestamp,
+    /// See [`StationState::echoes`].
+    echoes: BTreeMap<u32, Timestamp>,
+    /// Aliases that need no header though they are neither in the table nor in the inventory: the payloads of retired
+    /// streams, and what the table has deleted, which the claims already exclude.
+    excused: AliasSet,
+    published_losses: Option<(HeaderLoss, HeaderLoss)>,
+    period_ms: i64,
+    publication_timer: Timer,
+    request_timer: Timer,
+    request_count: usize,
+    pruning_timer: Timer,
+}
+
+/// Returns the time until which the plan explains that no state of `station` later than `state_at` has arrived.
+fn find_horizon(services: &Services, station: NodeId, state_at: Timestamp, period_ms: i64) -> Timestamp {
+    let context = &services.context;
+    let departure = state_at + (context.cycle_ms() / PASS_MARGIN_DIVISOR).max(2 * period_ms);
+    let find_arrival = |until, is_relay: fn(Role) -> bool| {
+        let is_relay = |node| context.fleet().get_role(node).is_some_and(is_relay);
+        let arrivals = context.config.plan.compute_arrivals_through(&[(station, departure)], until, is_relay);
+        *arrivals.get(context.id().index())?
+    };
+    if services.links.get(station).is_some() || find_arrival(departure, |role| role == Role::Station).is_some() {
+        return state_at;
+    }
+    // Robots carry states only between stations that satellites do not serve.
+    let until = state_at + MAX_DELAY_CYCLES * context.cycle_ms();
+    find_arrival(until, |role| role != Role::Robot).or_else(|| find_arrival(until, |_| true)).unwrap_or(state_at)
+}
+
+/// Returns the stations that have an incarnations record of which their present disk does not yet know.
+fn iter_rolled_back(services: &Services) -> impl Iterator<Item = NodeId> {
+    services.records.iter_conflicts().map(|record| record.key.author)
+}
+
+impl StateExchange {
+    pub fn new(services: &Services) -> Self {
+        let now = services.context.now;
+        Self {
+            horizons: Horizons::new(now),
+            rules_digest: services.headers.compute_rules_digest(),
+            clock_read_at: now,
+            echoes: BTreeMap::new(),
+            excused: AliasSet::new(),
+            published_losses: None,
+            period_ms: MIN_PERIOD_MS,
+            publication_timer: Timer::default(),
+            request_timer: Timer::default(),
+            request_count: 0,
+            pruning_timer: Timer::started_at(now),
+        }
+    }
+
+    /// Makes the next tick publish a state, for a station that has just linked.
+    pub fn expedite_publication(&mut self) {
+        self.publication_timer = Timer::default();
+    }
+
+    /// Forgets the horizons if the clock has stepped back, or if the manifest has changed which headers a table keeps.
+    pub fn check_validity(&mut self, services: &mut Services) {
+        let (now, rules_digest) = (services.context.now, services.headers.compute_rules_digest());
+        let previous = std::mem::replace(&mut self.clock_read_at, now);
+        if rules_digest != self.rules_digest || (now < previous && has_stepped(previous, now)) {
+            *self = Self { echoes: std::mem::take(&mut self.echoes), ..Self::new(services) };
+            services.headers.set_claim_bounds(None, Vec::new());
+        }
+    }
+
+    /// Withdraws the claims until the next tick if `change` may reveal a loss.
+    pub fn check_record(&self, services: &mut Services, change: &RecordChange) {
+        let may_reveal_loss = match change {
+            RecordChange::Accepted { record } => record.key.kind == RecordKind::INCARNATIONS,
+            RecordChange::OwnClaimReceived { record, is_newer } => *is_newer && record.key.kind != RecordKind::ARCHIVE,
+        };
+        if may_reveal_loss {
+            services.headers.set_claim_bounds(None, services.headers.unheard_stations().to_vec());
+        }
+    }
+
+    /// Takes a [`RecordKind::STATION_STATE`] that has just entered the records.
+    pub fn receive_state(&mut self, archive: &Archive, services: &mut Services, record: &Record) {
+        self.check_validity(services);
+        let (context, station) = (&services.context, record.key.author);
+        let Some(state) = StationState::decode(record.body()).ok().filter(|_| station != context.id()) else { return };
+        self.echoes.insert(station.0.into(), state.signed_at);
+        // A time in the future is from a wrong clock, and says nothing about the age of the state.
+        let times = [Some(state.signed_at), state.echoes.get(&context.id().0.into()).copied()].into_iter().flatten();
+        let signed_at = times.filter(|time| !is_in_future(*time, context.now)).max();
+        let (Some(signed_at), Ok(recent), Ok(old)) = (signed_at, state.recent.to_set(), state.old.to_set()) else {
+            return;
+        };
+        if state.rules_digest != self.rules_digest {
+            return;
+        }
+        let state_at = signed_at.min(context.now).saturating_sub_unsigned(state.lag_ms).max(0);
+        let least_loss =
+            if iter_rolled_back(services).any(|it| it == station) { HeaderLoss::All } else { HeaderLoss::None };
+        let decode_loss = |loss| HeaderLoss::try_from(loss).unwrap_or(HeaderLoss::All).max(least_loss);
+        let waiting = WaitingState {
+            horizon: Horizon { state_at, until: find_horizon(services, station, state_at, self.period_ms) },
+            loss: decode_loss(state.loss),
+            confirmed_loss: decode_loss(state.confirmed_loss),
+            recent,
+            old,
+            has_unlisted_streams: state.old_until.is_some() && archive.may_lack_retired(context, &state.retired_rounds),
+            old_until: state.old_until.unwrap_or(state_at),
+        };
+        self.horizons.add_state(station, waiting, context.now);
+    }
+
+    pub fn handle_tick(&mut self, archive: &mut Archive, services: &mut Services) {
+        self.check_validity(services);
+        let (id, fleet) = (services.context.id(), services.context.fleet());
+        self.horizons.set_stations(&Vec::from_iter(fleet.iter_role(Role::Station).filter(|station| *station != id)));
+        let limits = HorizonLimits {
+            now: services.context.now,
+            max_unheard_count: fleet.max_unheard_stations,
+            grace_ms: 2 * self.period_ms + MIN_PERIOD_MS,
+            max_history_wait_ms: services.context.cycle_ms() / HISTORY_WAIT_DIVISOR,
+        };
+        iter_rolled_back(services).for_each(|station| self.horizons.record_loss(station, HeaderLoss::All));
+        self.update_excused(services);
+        self.count_states(archive, services);
+        let mut lost = archive.collect_lost();
+        services.headers.remove_known(&mut lost);
+        // Peers reveal a rollback, and the stations that an old manifest lacks.
+        let has_compared = archive.has_compared_with_peer() && !services.headers.has_suspended_claims();
+        let least_loss = if lost.is_empty() { HeaderLoss::None } else { HeaderLoss::History };
+        if has_compared {
+            let confirmed = self.horizons.confirm_repairs(limits.now, services.context.cycle_ms());
+            archive.limit_header_loss(confirmed.max(least_loss));
+        }
+        let unrepaired = archive.get_header_loss().min(self.horizons.get_provisional_loss()).max(least_loss);
+        let loss = if archive.has_unindexed_packs() { HeaderLoss::All } else { unrepaired };
+        let bounds = self.horizons.compute_bounds(id, loss, limits).filter(|_| has_compared).map(|bounds| {
+            let own_since = (unrepaired != HeaderLoss::None).then(|| services.headers.find_old_until(limits.now));
+            ClaimBounds { since: own_since.map_or(bounds.since, |since| since.max(bounds.since)), ..bounds }
+        });
+        services.headers.set_claim_bounds(bounds, self.horizons.list_unheard(id, loss, limits));
+        self.request_lacking(services, lost, limits);
+        if has_compared && !archive.has_unindexed_packs() && !services.links.is_empty() {
+            self.publish_state(archive, services, loss);
+        }
+    }
+
+    fn update_excused(&mut self, services: &mut Services) {
+        self.excused.insert_all(&services.headers.take_deleted());
+        if self.pruning_timer.poll(services.context.now, services.context.cycle_ms()) && !self.excused.is_empty() {
+            let mut listed = AliasSet::new();
+            for record in services.records.iter_kind(RecordKind::STATION_STATE) {
+                let StationState { recent, old, .. } = StationState::decode(record.body()).unwrap_or_default();
+                [recent, old].iter().for_each(|aliases| listed.insert_all(&aliases.to_set().unwrap_or_default()));
+            }
+            self.excused = self.excused.intersection(&listed);
+        }
+    }
+
+    fn count_states(&mut self, archive: &mut Archive, services: &Services) {
+        if !self.horizons.has_waiting_states() {
+            return;
+        }
+        // A payload counts once the table has its header, or the claims exclude it.
+        let uncopied = LazyCell::new(|| services.headers.collect_uncopied());
+        let remove_known = |aliases: &mut AliasSet| {
+            services.headers.remove_known(aliases);
+            if aliases.is_empty() {
+                return true;
+            }
+            let postponed = aliases.intersection(&uncopied);
+            *aliases = aliases.difference(services.inventory.held()).difference(&self.excused);
+            let (retired, is_resolved) = archive.find_retired(aliases);
+            aliases.remove_all(&retired);
+            aliases.insert_all(&postponed);
+            self.excused.insert_all(&retired);
+            is_resolved
+        };
+        self.horizons.count_states(remove_known, services.context.now);
+    }
+
+    /// Asks one linked station at a time for the headers that do not arrive by themselves: old ones, and those that would
+    /// have come with payloads for which this station has no space.
+    fn request_lacking(&mut self, services: &mut Services, lost: AliasSet, limits: HorizonLimits) {
+        if !self.request_timer.poll(limits.now, MIN_PERIOD_MS / 2) {
+            return;
+        }
+        let (mut stations, mut lacking) = self.horizons.find_stalled(limits, MIN_PERIOD_MS / 2);
+        lacking.insert_all(&lost);
+        stations.retain(|station| services.links.get(*station).is_some());
+        if stations.is_empty() {
+            stations.extend(services.links.iter_peers(Role::Station));
+        }
+        if !lacking.is_empty() && !stations.is_empty() {
+            self.request_count += 1;
+            services.headers.request_lacking(stations[self.request_count % stations.len()], &lacking);
+        }
+    }
+
+    fn publish_state(&mut self, archive: &Archive, services: &mut Services, loss: HeaderLoss) {
+        let (now, confirmed_loss) = (services.context.now, archive.get_header_loss().max(loss));
+        if self.published_losses.replace((loss, confirmed_loss)) != Some((loss, confirmed_loss)) {
+            self.expedite_publication();
+        }
+        if !self.publication_timer.poll(now, self.period_ms) {
+            return;
+        }
+        let Some(holdings) = services.headers.describe_holdings(services.inventory.held(), now) else {
+            return self.expedite_publication();
+        };
+        self.echoes.retain(|station, _| services.context.fleet().get_role(NodeId(*station as u16)).is_some());
+        let state = StationState {
+            signed_at: now,
+            lag_ms: now.abs_diff(holdings.copied_at),
+            echoes: self.echoes.clone(),
+            rules_digest: self.rules_digest,
+            loss: loss.into(),
+            confirmed_loss: confirmed_loss.into(),
+            recent: holdings.recent.to_encoded(),
+            old: holdings.old.to_encoded(),
+            old_until: holdings.old_until,
+            retired_rounds: holdings
+                .old_until
+                .map_or_else(Vec::new, |_| archive.list_retired_rounds(&services.context)),
+        };
+        let body = state.encode_to_vec();
+        self.period_ms = (body.len() as i64 * PERIOD_PER_BYTE_MS).clamp(MIN_PERIOD_MS, MAX_PERIOD_MS);
+        services.publish_record(RecordKind::STATION_STATE, 0, &body);
+    }
+}

@@ -1,0 +1,215 @@
+//! What a robot's check says while stations are cut off, dead, wiped, rolled back or full.
+//!
+//! The scout is docked at the first station, and captures a hazard every 100 s. The rover enters the area as often, and hears
+//! only of the last station, through a satellite that meets each once a cycle.
+
+use std::ops::Range;
+
+use cairn_model::fleet::{NodeId, Role};
+use cairn_testbed::run::Answer;
+use cairn_testbed::scenario::{FaultKind, NodeRow, Notice, Observation, Scenario, Visit};
+use cairn_testbed::simulator::{SimulationOptions, simulate_scenario};
+use rand::{RngExt, SeedableRng};
+
+use crate::fixture::{ROVER, SATELLITE, SCOUT, add_fault, build_contact, build_observation, build_scenario};
+
+const CYCLE_S: f64 = 600.0;
+const STEP_S: f64 = 100.0;
+const MAX_AGE_S: f64 = 2.0 * CYCLE_S;
+const FOREVER: f64 = f64::INFINITY;
+
+fn get_station(index: u16) -> NodeId {
+    NodeId(3 + index)
+}
+
+fn list_ring_links(station_count: u16) -> Vec<(u16, u16)> {
+    (0..station_count).map(|index| (index, (index + 1) % station_count)).collect()
+}
+
+fn add_passes(scenario: &mut Scenario, satellite: NodeId, peer: NodeId, offset_s: f64) {
+    let starts_s =
+        (0..(scenario.settings.duration_s / CYCLE_S) as u32).map(|cycle| f64::from(cycle) * CYCLE_S + offset_s);
+    scenario
+        .contacts
+        .extend(starts_s.map(|start_s| build_contact(start_s..start_s + 90.0, peer, satellite, 2_000_000)));
+    scenario.contacts.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
+}
+
+/// Headers are retained for 8 cycles, or 4,800 s.
+fn build_fleet(station_count: u16, links: &[(u16, u16)], duration_s: f64) -> Scenario {
+    let mut scenario = build_scenario(0, 0);
+    (scenario.settings.duration_s, scenario.settings.cycle_s) = (duration_s, CYCLE_S);
+    scenario.settings.model.kinds = vec![cairn_model::value::Kind::new("hole", 1.0, 1000.0)];
+    let template = scenario.nodes.pop().unwrap();
+    scenario.nodes.truncate(3);
+    scenario
+        .nodes
+        .extend((0..station_count).map(|index| NodeRow { name: format!("station-{index}"), ..template.clone() }));
+    let pairs =
+        links.iter().map(|(left, right)| (get_station(*left), get_station(*right))).chain([(SCOUT, get_station(0))]);
+    scenario.contacts = pairs.map(|(left, right)| build_contact(0.0..duration_s, left, right, 2_000_000)).collect();
+    add_passes(&mut scenario, SATELLITE, get_station(station_count - 1), 0.0);
+    add_passes(&mut scenario, SATELLITE, ROVER, 300.0);
+    let times_s = (1..(duration_s / STEP_S) as u32).map(|index| (index, f64::from(index) * STEP_S));
+    let to_observation = |(index, time_s)| Observation { time_s, ..build_observation(index % 100, 20_000) };
+    scenario.observations = times_s.clone().map(to_observation).collect();
+    let to_visit = |(_, entry_s): (u32, f64)| {
+        let notice = Notice { declared_s: (entry_s - 2.0 * STEP_S).max(0.0), expected_s: entry_s, probability: None };
+        Visit { robot: ROVER, area: 0, notice: Some(notice), entry_s: Some(entry_s) }
+    };
+    scenario.visits = times_s.map(to_visit).collect();
+    scenario
+}
+
+fn cut_link(scenario: Scenario, left: u16, right: u16, period: Range<f64>) -> Scenario {
+    add_fault(scenario, get_station(left), period, FaultKind::LinkDown { peer: Some(get_station(right)) })
+}
+
+/// The time of each of the rover's entries, and whether its check passed with the whole history.
+struct Checks(Vec<(f64, bool)>);
+
+impl Checks {
+    /// Asserts that no claim omits a hazard that was saved more than `delay_s` before its `through`.
+    fn simulate(scenario: &Scenario, delay_s: f64) -> Self {
+        let run = simulate_scenario(scenario, &SimulationOptions::default()).unwrap().run;
+        let check_answer = |answer: &Answer| {
+            let entry_s = scenario.visits[answer.visit as usize].entry_s.unwrap();
+            let Some(claim) = answer.completeness.first() else { return (entry_s, false) };
+            for (index, (observation, outcome)) in (0..).zip(scenario.observations.iter().zip(&run.outcomes)) {
+                let is_saved = outcome.saved.to_seconds() < claim.through_s - delay_s;
+                let is_listed = answer.observations.contains(&index) || answer.headers.contains(&index);
+                assert!(
+                    is_listed || !is_saved || observation.time_s <= claim.since_s,
+                    "at {entry_s} s, {claim:?} omits the hazard of {} s; faults {:?}",
+                    observation.time_s,
+                    scenario.faults
+                );
+            }
+            (entry_s, claim.through_s >= entry_s - MAX_AGE_S && claim.since_s < 0.0)
+        };
+        Self(run.answers.iter().map(check_answer).collect())
+    }
+
+    #[track_caller]
+    fn assert_results(&self, period: Range<f64>, expected: bool) {
+        let checks = Vec::from_iter(self.0.iter().filter(|(entry_s, _)| period.contains(entry_s)));
+        let unexpected = Vec::from_iter(checks.iter().filter(|(_, has_passed)| *has_passed != expected));
+        assert!(!checks.is_empty() && unexpected.is_empty(), "{unexpected:?}");
+    }
+}
+
+#[test]
+fn station_that_is_cut_off_for_just_over_an_hour_claims_nothing_later() {
+    let scenario = build_fleet(3, &list_ring_links(3), 8000.0);
+    let checks = Checks::simulate(&cut_link(cut_link(scenario, 2, 0, 2000.0..5900.0), 2, 1, 2000.0..5900.0), 0.0);
+    checks.assert_results(1000.0..3100.0, true);
+    checks.assert_results(3250.0..6300.0, false);
+    checks.assert_results(7000.0..FOREVER, true);
+}
+
+#[test]
+fn returning_station_fetches_old_headers_ahead_of_their_payloads() {
+    // By then the others have deleted the old headers. The payloads would take 4 hours.
+    let mut scenario = build_fleet(3, &[(0, 1), (1, 2)], 56_000.0);
+    scenario.observations.truncate(60);
+    scenario.observations.iter_mut().for_each(|observation| observation.size_bytes = 3_000_000);
+    scenario.contacts.iter_mut().filter(|it| it.node_b == get_station(2)).for_each(|it| it.rate_ab_bps = 100_000);
+    scenario.visits.retain(|visit| visit.entry_s > Some(49_000.0));
+    let checks = Checks::simulate(&cut_link(scenario, 1, 2, 60.0..52_000.0), 0.0);
+    checks.assert_results(0.0..52_000.0, false);
+    checks.assert_results(53_500.0..FOREVER, true);
+}
+
+#[test]
+fn ring_with_a_dead_station_claims_through_restarts_and_a_wipe() {
+    let mut scenario =
+        add_fault(build_fleet(6, &list_ring_links(6), 9000.0), get_station(2), 900.0..FOREVER, FaultKind::Kill);
+    for (station, start_s) in [(0, 1500.0), (1, 2100.0), (3, 2700.0), (4, 3300.0), (5, 3900.0)] {
+        scenario = add_fault(scenario, get_station(station), start_s..start_s + 60.0, FaultKind::Kill);
+    }
+    scenario = add_fault(scenario, get_station(5), 5700.0..5760.0, FaultKind::Wipe);
+    let checks = Checks::simulate(&add_fault(scenario, get_station(3), 7000.0..FOREVER, FaultKind::Kill), 0.0);
+    checks.assert_results(1000.0..7500.0, true);
+    checks.assert_results(8250.0..FOREVER, false);
+}
+
+#[test]
+fn stations_that_have_lost_their_disks_do_not_confirm_each_other() {
+    for loss in [FaultKind::Wipe, FaultKind::Rollback { age_s: 1500.0 }] {
+        let mut scenario = build_fleet(3, &list_ring_links(3), 7000.0);
+        // The scout knows of the starts after the backup, and so reveals a rollback. The rover has nothing from before the loss.
+        scenario.contacts.insert(0, build_contact(0.0..7000.0, SCOUT, get_station(2), 2_000_000));
+        scenario = add_fault(scenario, get_station(0), 2000.0..5000.0, FaultKind::Kill);
+        for node in [get_station(1), get_station(2)] {
+            scenario = add_fault(scenario, node, 1000.0..1010.0, FaultKind::Kill);
+            scenario = add_fault(scenario, node, 2000.0..2100.0, loss);
+        }
+        for node in [SATELLITE, ROVER] {
+            scenario = add_fault(scenario, node, 2000.0..2100.0, FaultKind::Wipe);
+        }
+        let checks = Checks::simulate(&scenario, 0.0);
+        checks.assert_results(2200.0..5000.0, false);
+        checks.assert_results(6500.0..FOREVER, true);
+    }
+}
+
+#[test]
+fn full_station_keeps_claiming() {
+    let mut scenario = build_fleet(3, &list_ring_links(3), 5000.0);
+    scenario.nodes[get_station(2).index()].storage_bytes = 20_000_000;
+    scenario.observations.iter_mut().for_each(|observation| observation.size_bytes = 2_000_000);
+    Checks::simulate(&scenario, 0.0).assert_results(1000.0..FOREVER, true);
+}
+
+#[test]
+fn satellite_that_restarts_between_its_passes_repeats_its_claim() {
+    let mut scenario = build_fleet(2, &[(0, 1)], 5000.0);
+    for start_s in (0..8).map(|cycle| f64::from(cycle) * CYCLE_S + 95.0) {
+        scenario = add_fault(scenario, SATELLITE, start_s..start_s + 200.0, FaultKind::Kill);
+    }
+    Checks::simulate(&scenario, 0.0).assert_results(1000.0..FOREVER, true);
+}
+
+#[test]
+fn stations_without_terrestrial_links_claim_while_the_planned_passes_bring_states() {
+    let mut scenario = build_fleet(4, &[], 12_000.0);
+    let ferry = NodeId(scenario.nodes.len() as u16);
+    scenario.nodes.push(NodeRow { name: "ferry".into(), role: Role::Satellite, ..scenario.nodes[0].clone() });
+    (0..4).for_each(|index| add_passes(&mut scenario, ferry, get_station(3 - index), 140.0 * f64::from(index)));
+    let checks = Checks::simulate(&add_fault(scenario, ferry, 8000.0..FOREVER, FaultKind::Kill), 2.0 * CYCLE_S);
+    checks.assert_results(3000.0..8000.0, true);
+    checks.assert_results(10_000.0..FOREVER, false);
+}
+
+#[test]
+fn wrong_clock_of_a_station_neither_stops_claims_nor_prolongs_them() {
+    for offset_s in [-86_400.0, 86_400.0] {
+        let mut scenario =
+            add_fault(build_fleet(4, &list_ring_links(4), 7000.0), get_station(2), 900.0..FOREVER, FaultKind::Kill);
+        scenario = add_fault(scenario, get_station(1), 0.0..FOREVER, FaultKind::ClockSkew { offset_s });
+        let checks = Checks::simulate(&cut_link(scenario, 0, 1, 4000.0..FOREVER), 0.0);
+        checks.assert_results(1000.0..4500.0, true);
+        checks.assert_results(5250.0..FOREVER, false);
+    }
+}
+
+#[test]
+fn claims_cover_the_saved_hazards_under_random_cuts_and_one_lost_disk() {
+    for seed in 0..12 {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let station_count = rng.random_range(3..=6);
+        let links = list_ring_links(station_count);
+        let mut scenario = build_fleet(station_count, &links, 9000.0);
+        let loss = if rng.random() { FaultKind::Wipe } else { FaultKind::Rollback { age_s: 500.0 } };
+        scenario = add_fault(scenario, get_station(rng.random_range(0..station_count)), 1000.0..1100.0, loss);
+        for (index, (left, right)) in (0..).zip(links) {
+            let period = rng.random_range(1500.0..4000.0)..rng.random_range(4001.0..7000.0);
+            scenario = match rng.random_range(0..3) {
+                0 => cut_link(scenario, left, right, period),
+                1 => add_fault(scenario, get_station(index), period, FaultKind::Kill),
+                _ => scenario,
+            };
+        }
+        Checks::simulate(&scenario, 0.0).assert_results(8200.0..FOREVER, true);
+    }
+}

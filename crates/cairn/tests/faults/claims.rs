@@ -1,0 +1,167 @@
+//! Robots' checks while stations are dead, cut off, wiped or restored.
+
+use std::time::Duration;
+
+use cairn_client::{Answer, AnswerLimits, QueryRequest};
+use cairn_model::fleet::Role;
+use cairn_testbed::scenario::Scenario;
+
+use crate::fleet::{AREA, CYCLE_S, Capture, EXECUTABLE, Fleet, KIND, Node, PAYLOAD_BYTES, build_scenario, wait_until};
+use crate::stations::{DataLoss, SNAPSHOT, restart_after_loss};
+
+async fn query_area(node: Node<'_>) -> Answer {
+    node.get_client().query_area(&QueryRequest::for_area(AREA)).await.unwrap()
+}
+
+/// Returns whether `answer` has the whole history, and is complete through `time`. Asserts that it then lists `ids`.
+fn is_complete_through(answer: &Answer, time: jiff::Timestamp, ids: &[String]) -> bool {
+    let is_complete = answer.check_limits(&AnswerLimits::new(Duration::from_secs(86_400))).is_ok()
+        && answer.coverage[KIND].complete_through >= Some(time);
+    let is_listed = |id: &&String| answer.features.iter().chain(&answer.pending).any(|feature| feature.id == **id);
+    assert!(!is_complete || ids.iter().filter(is_listed).count() == ids.len(), "{:?}", answer.coverage[KIND]);
+    is_complete
+}
+
+/// Waits until the check of `node` passes with a claim from after this call.
+async fn wait_for_new_claim(fleet: &Fleet, node: Node<'_>, ids: &[String]) -> Answer {
+    let (start_at, description) = (fleet.get_time(), format!("{} has a new claim", node.get_name()));
+    wait_until(&description, async || is_complete_through(&query_area(node).await, start_at, ids)).await;
+    query_area(node).await
+}
+
+/// Asserts that `robot` gets no claim through `time` in its next three passes.
+async fn assert_no_claim(robot: Node<'_>, time: jiff::Timestamp) {
+    for _ in 0..3 {
+        robot.wait_for_pass().await;
+        let coverage = &query_area(robot).await.coverage[KIND];
+        assert!(coverage.complete_through < Some(time), "{coverage:?} after {time}");
+    }
+}
+
+/// A scout is docked at the first station, and the rover's satellite meets only the last.
+fn build_separated_robots(station_count: usize) -> Scenario {
+    let mut scenario = build_scenario(2, 1, station_count);
+    let last_index = scenario.nodes.len() - 1;
+    let backbone = *scenario.contacts.iter().find(|contact| contact.node_a.index() == 3).unwrap();
+    scenario.contacts.retain(|contact| match (contact.node_a.index(), contact.node_b.index()) {
+        (0, _) => false,
+        (2, station_index) => station_index == last_index,
+        _ => true,
+    });
+    let scout = scenario.iter_role(Role::Robot).next().unwrap();
+    scenario
+        .contacts
+        .insert(0, cairn_testbed::scenario::ContactRow { node_a: scout, node_b: backbone.node_a, ..backbone });
+    scenario
+}
+
+async fn wait_for_unheard(station: Node<'_>, expected: &[&str]) {
+    let description = format!("names {expected:?} as unheard");
+    station.wait_for_status(&description, |status| status.claims.as_ref().unwrap().unheard_stations == expected).await;
+}
+
+#[tokio::test]
+async fn ring_with_a_dead_station_claims_until_a_second_dies_and_again_with_a_higher_limit() {
+    let mut scenario = build_separated_robots(6);
+    scenario.contacts.retain(|it| it.node_a.0 < 3 || matches!(it.node_b.0 - it.node_a.0, 1 | 5));
+    let fleet = Fleet::start(scenario).await;
+    let [scout, rover, _, first, second, dead, later_dead, fifth, last] = fleet.get_nodes();
+    rover.declare_intent().await;
+    let mut ids = scout.put_captures(0..3).await;
+    fleet.wait_until_saved(scout, &ids).await;
+    wait_for_new_claim(&fleet, rover, &ids).await;
+
+    dead.kill();
+    for station in [first, second, later_dead, fifth, last] {
+        station.stop().await.unwrap();
+        station.start().await.unwrap();
+        wait_for_new_claim(&fleet, rover, &ids).await;
+    }
+    last.kill();
+    restart_after_loss(last, DataLoss::Wipe).await;
+    ids.extend(scout.put_captures(3..5).await);
+    second.wait_until_stored(&ids).await;
+    let coverage = &wait_for_new_claim(&fleet, rover, &ids).await.coverage[KIND];
+    assert_eq!((&coverage.unheard_stations, coverage.complete_delay_s), (&Some(vec!["station-2".into()]), Some(0.0)));
+
+    later_dead.kill();
+    let killed_at = fleet.get_time();
+    wait_for_unheard(last, &["station-2", "station-3"]).await;
+    assert_no_claim(rover, killed_at).await;
+    let metrics = reqwest::Client::new().get(format!("{}/metrics", last.get_url())).bearer_auth(last.get_token());
+    let metrics = metrics.send().await.unwrap().text().await.unwrap();
+    assert!(
+        metrics.contains("\ncairn_unheard_stations 2.0\n") && metrics.contains("\ncairn_max_unheard_stations 1.0\n")
+    );
+
+    for arguments in [&["set-max-unheard-stations", "2"][..], &["publish"]] {
+        let mut command = tokio::process::Command::new(EXECUTABLE);
+        command.arg("fleet").args(arguments).env("CAIRN_FLEET", fleet.0.get_state_directory().join("fleet"));
+        let output =
+            command.env("CAIRN_URL", first.get_url()).env("CAIRN_TOKEN", first.get_token()).output().await.unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+    let coverage = &wait_for_new_claim(&fleet, rover, &ids).await.coverage[KIND];
+    assert_eq!(coverage.unheard_stations, Some(vec!["station-2".into(), "station-3".into()]));
+}
+
+#[tokio::test]
+async fn cut_off_station_stops_claiming_and_gets_old_headers_first_at_its_return() {
+    let fleet = Fleet::start(build_separated_robots(3)).await;
+    let [scout, rover, _, first, second, last] = fleet.get_nodes();
+    rover.declare_intent().await;
+    wait_for_new_claim(&fleet, rover, &[]).await;
+    fleet.disconnect_peers(last, [first, second]);
+    wait_for_unheard(last, &["station-0", "station-1"]).await;
+    let (cut_at, mut ids) = (fleet.get_time(), Vec::new());
+    for seed in 0..40 {
+        let mut capture = Capture::new(seed, 25 * PAYLOAD_BYTES, 0.5);
+        capture.parameters.captured_at -= jiff::SignedDuration::from_hours(20 * 24);
+        ids.push(scout.put_capture(capture).await.unwrap().id);
+    }
+    second.wait_until_stored(&ids).await;
+    assert_no_claim(rover, cut_at).await;
+    assert!(!is_complete_through(&query_area(last).await, cut_at, &ids));
+
+    // The payloads then take over 30 cycles.
+    fleet.set_rate_factor(last, [first, second], 20e6 * 8.0 / (30.0 * CYCLE_S) / 4e6);
+    let answer = wait_for_new_claim(&fleet, rover, &ids).await;
+    assert!(!answer.pending.is_empty() && last.get_status().await.observation_count < 40);
+    wait_for_new_claim(&fleet, last, &ids).await;
+}
+
+async fn check_two_losses_and_a_dead_holder(loss: DataLoss) {
+    let fleet = Fleet::start(build_separated_robots(3)).await;
+    let [scout, rover, satellite, holder, second, last] = fleet.get_nodes();
+    rover.declare_intent().await;
+    wait_for_new_claim(&fleet, rover, &[]).await;
+    for station in [second, last] {
+        station.stop().await.unwrap();
+        station.save_snapshot(SNAPSHOT).unwrap();
+        station.start().await.unwrap();
+    }
+    // The satellite learns of these starts, and so can reveal a rollback. It never gets the hazards.
+    wait_for_new_claim(&fleet, rover, &[]).await;
+    satellite.kill();
+    let ids = scout.put_captures(0..3).await;
+    fleet.wait_until_saved(scout, &ids).await;
+    [holder, second, last].into_iter().for_each(|station| station.kill());
+    let killed_at = fleet.get_time();
+    for station in [second, last] {
+        restart_after_loss(station, loss).await;
+    }
+    satellite.start().await.unwrap();
+    assert_no_claim(rover, killed_at).await;
+    holder.start().await.unwrap();
+    wait_for_new_claim(&fleet, rover, &ids).await;
+}
+
+#[tokio::test]
+async fn wiped_stations_give_no_claim_until_the_remaining_holder_returns() {
+    check_two_losses_and_a_dead_holder(DataLoss::Wipe).await;
+}
+
+#[tokio::test]
+async fn restored_stations_give_no_claim_until_the_remaining_holder_returns() {
+    check_two_losses_and_a_dead_holder(DataLoss::Rollback).await;
+}
