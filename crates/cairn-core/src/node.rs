@@ -58,7 +58,7 @@ pub struct Node {
     has_reported_clock_difference: bool,
     release_tracker: ReleaseTracker,
     driver_report: Option<DriverReport>,
-    has_unlisted_peers: bool,
+    is_manifest_outdated: bool,
 }
 
 impl Node {
@@ -89,7 +89,7 @@ impl Node {
             has_reported_clock_difference: false,
             release_tracker: ReleaseTracker::default(),
             driver_report: None,
-            has_unlisted_peers: false,
+            is_manifest_outdated: false,
         }
     }
 
@@ -204,7 +204,7 @@ impl Node {
         for link in services.links.drain_modified() {
             services.counters.control_bytes_sent += link.flush(now, is_stored, actions);
         }
-        headers::poll_actions(services, self.has_unlisted_peers, actions);
+        headers::poll_actions(services, self.is_manifest_outdated, actions);
     }
 
     /// Appends the next transfers to `peer` until their sizes reach `credit_bytes`; the last may exceed it.
@@ -254,9 +254,9 @@ impl Node {
         self.services.headers.claim_bounds()
     }
 
-    /// Notes whether this station has refused a peer that its manifest may wrongly lack. It issues no claim meanwhile.
-    pub fn set_unlisted_peers(&mut self, has_unlisted_peers: bool) {
-        self.has_unlisted_peers = has_unlisted_peers;
+    /// Notes whether the driver has evidence of a later manifest, such as an unlisted peer. A station issues no claim meanwhile.
+    pub fn set_manifest_outdated(&mut self, is_manifest_outdated: bool) {
+        self.is_manifest_outdated = is_manifest_outdated;
     }
 
     /// Makes a station catch up until it has compared state with `station`, which its manifest had lacked.

@@ -93,6 +93,9 @@ pub struct CompletenessMarks {
     /// What the indexes of kinds mean in the marks and in the table. See [`hash_kind_names`].
     #[prost(fixed32, repeated, tag = "20")]
     pub kind_hashes: Vec<u32>,
+    /// The stored claims count only under this manifest or a later one. Its pages become durable in another transaction.
+    #[prost(uint64, tag = "30")]
+    pub manifest_number: u64,
 }
 
 /// The source, capture times and zones of some headers.
@@ -214,6 +217,7 @@ impl<'a> AreaMarks<'a> {
         let zones = list_zones_of_tiles(tiles, fleet.model.resolution);
         // The write that removes invalid marks may be outstanding, or may have failed.
         let is_valid = marks.version == COMPLETENESS_VERSION
+            && marks.manifest_number <= fleet.manifest_number
             && !has_undone_retraction(&marks.retraction_hashes, &hash_retracted_periods(fleet))
             && find_renumbered_kinds(&marks.kind_hashes, &hash_kind_names(fleet)).0 == 0;
         let covers_area = |mark: &&CompletenessMark| {

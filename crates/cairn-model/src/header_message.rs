@@ -101,6 +101,10 @@ pub struct HeaderRequest {
     /// See [`crate::completeness::hash_filtering_retractions`].
     #[prost(fixed64, required, tag = "22")]
     pub filtering_digest: u64,
+    /// The requester gets no claim from a node with a later manifest, so no claim reaches a node that lacks the manifest under
+    /// which it was made. Release 0.4.0 leaves it out.
+    #[prost(uint64, optional, tag = "30")]
+    pub manifest_number: Option<u64>,
     /// From a station: pending headers that it knows of and lacks. It needs them at any age.
     #[prost(message, optional, tag = "23")]
     pub missing_aliases: Option<EncodedAliasSet>,

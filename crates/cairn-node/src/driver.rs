@@ -104,6 +104,7 @@ impl Driver {
         };
         driver.identify_streams();
         driver.update_superseded_pages();
+        driver.prune_unlisted_peers(false);
         driver.perform_actions();
         driver.update_area_intents();
         driver.prepare_areas();
@@ -313,7 +314,7 @@ impl Driver {
                 self.node.await_station(peer);
             }
         }
-        self.node.set_unlisted_peers(!peers.is_empty());
+        self.node.set_manifest_outdated(!peers.is_empty() || self.assembler.get_pages().lacks_listed_rules());
         self.update_snapshot(|snapshot, _| snapshot.unlisted_peers = peers);
     }
 

@@ -178,6 +178,8 @@ class Answer(Matches):
     estimated_recall: float | None = None
     """The estimated share on board of the value that other robots have added; None if the node cannot tell."""
     catching_up: bool
+    manifest_number: int | None = None
+    """The last manifest that the node has whole; None from release 0.4.0. Later retractions may be missing."""
     last_contact_at: datetime | None
     next_contact_at: datetime | None
 

@@ -256,6 +256,10 @@ pub struct Answer {
     pub truncated: bool,
     /// The node is a station that may not yet hold all that it should.
     pub catching_up: bool,
+    /// The last manifest that the node has whole. The answer may lack the revocations and retractions of later ones. Null from
+    /// release 0.4.0.
+    #[serde(default)]
+    pub manifest_number: Option<u64>,
     pub last_contact_at: Option<Timestamp>,
     /// The start of the next scheduled contact.
     pub next_contact_at: Option<Timestamp>,

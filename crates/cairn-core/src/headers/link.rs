@@ -239,6 +239,7 @@ impl HeaderLink {
             max_bytes: Some(budget_bytes.min(space_bytes)).filter(|bytes| *bytes < u64::MAX),
             retraction_digest: rules.compute_retraction_digest(),
             filtering_digest: rules.filtering_digest(),
+            manifest_number: Some(rules.manifest_number()),
             kind_hashes: rules.kind_hashes().to_vec(),
             global_aliases: (self.settings.role == Role::Satellite && can_continue)
                 .then(|| table.index().collect_global_aliases().to_encoded()),

@@ -26,6 +26,7 @@ pub struct HeaderRules {
     retraction_hashes: Vec<u64>,
     /// Covers what changes an answer but not a table: [`hash_filtering_retractions`], and the areas in any order.
     filtering_digest: u64,
+    manifest_number: u64,
 }
 
 fn hash_area(area: &Area) -> u64 {
@@ -52,6 +53,7 @@ impl HeaderRules {
                 .iter()
                 .map(hash_area)
                 .fold(hash_filtering_retractions(fleet), u64::wrapping_add),
+            manifest_number: fleet.manifest_number,
         }
     }
 
@@ -99,6 +101,10 @@ impl HeaderRules {
 
     pub fn filtering_digest(&self) -> u64 {
         self.filtering_digest
+    }
+
+    pub fn manifest_number(&self) -> u64 {
+        self.manifest_number
     }
 
     /// Two nodes with the same digest leave out the same retracted headers.

@@ -19,6 +19,7 @@ pub struct HeaderSender {
     request_id: u32,
     retraction_digest: u64,
     filtering_digest: u64,
+    manifest_number: Option<u64>,
     queue: HeaderQueue,
     batch_count: u32,
     /// What is left of the request's `max_bytes`.
@@ -39,6 +40,7 @@ impl HeaderSender {
             request_id,
             retraction_digest: request.retraction_digest,
             filtering_digest: request.filtering_digest,
+            manifest_number: request.manifest_number,
             queue,
             batch_count: 0,
             remaining_bytes: request.max_bytes.and_then(|bytes| bytes.try_into().ok()).unwrap_or(usize::MAX),
@@ -116,6 +118,7 @@ impl HeaderSender {
             && rules.distinct_kinds().0 & !self.queue.request().distinct_kinds.0 == 0
             && self.retraction_digest == rules.compute_retraction_digest()
             && self.filtering_digest == rules.filtering_digest()
+            && self.manifest_number.is_none_or(|number| number >= rules.manifest_number())
     }
 
     /// Returns what the peer may conclude from this node's claim `own`. Returns `None` if that says no more than the last

@@ -195,7 +195,7 @@ impl HeaderTable {
             Role::Robot => Claims::Robot(RobotMarks::new(restored.marks.marks)),
         };
         let is_undone = has_undone_retraction(&state.retraction_hashes, rules.retraction_hashes());
-        if is_undone || !is_current_version {
+        if is_undone || !is_current_version || restored.marks.manifest_number > rules.manifest_number() {
             claims.clear();
         }
         let is_renumbered = find_renumbered_kinds(&restored.marks.kind_hashes, rules.kind_hashes()).0 != 0;
@@ -861,6 +861,7 @@ impl HeaderTable {
             version: COMPLETENESS_VERSION,
             retraction_hashes,
             kind_hashes: self.kind_hashes.clone(),
+            manifest_number: rules.manifest_number(),
         };
         let mut state = StoredState {
             distinct_kinds: rules.distinct_kinds().0,

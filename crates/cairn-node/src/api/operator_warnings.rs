@@ -26,6 +26,11 @@ pub fn list_operator_warnings(snapshot: &Snapshot, node: NodeId, now: Timestamp)
                 .into(),
         );
     }
+    if let Some(number) = snapshot.operator_pages.find_partial_number() {
+        warnings.push(format!(
+            "only some pages of manifest {number} have arrived; if that lasts, run `cairn fleet pull` and `cairn fleet publish`"
+        ));
+    }
     let is_station = fleet.get_role(node) == Some(Role::Station);
     let contested = fleet.retractions.contested_periods.iter();
     let owned = contested.filter(|(source, name, _)| fleet.nodes[source.index()].name == *name);

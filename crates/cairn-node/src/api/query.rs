@@ -67,6 +67,7 @@ fn compute_answer(context: &Context, request: &QueryRequest) -> ApiResult<Respon
         estimated_recall: coverage.estimated_recall,
         truncated: matches.ranking.is_truncated,
         catching_up: is_catching_up,
+        manifest_number: Some(fleet.manifest_number),
         last_contact_at: snapshot.get_last_contact_at(now).map(convert_time),
         next_contact_at: contact_starts.find(|start_at| *start_at > now).map(convert_time),
         cursor: context.cursor_history.format_cursor(node.store(), &cursor, request_hash)?,

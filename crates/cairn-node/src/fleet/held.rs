@@ -15,11 +15,11 @@
 use std::cmp::Reverse;
 
 use anyhow::{Result, bail, ensure};
-use cairn_model::record::{Audience, Record};
+use cairn_model::record::{Audience, Record, RecordKey};
 
 use super::manifest::{Manifest, MergedMembers};
 use super::pages::{PageSet, Section};
-use super::root::{find_complete_number, get_root_key};
+use super::root::{find_complete_number, get_root_key, list_missing_pages};
 use super::slices::{descends_from, get_first_page};
 
 const MAX_LISTED_ENTRY_COUNT: usize = 5;
@@ -93,6 +93,12 @@ impl HeldPages {
     /// Returns the highest version of any page, if the newest pages form no complete manifest.
     pub fn find_partial_number(&self) -> Option<u64> {
         find_complete_number(&self.manifest).is_none().then(|| self.manifest.get_number())
+    }
+
+    /// Returns whether the newest root lists a page of members, settings or retractions that has not arrived. Missing areas do
+    /// not count: they change no claim, and can take several passes.
+    pub fn lacks_listed_rules(&self) -> bool {
+        list_missing_pages(&self.manifest).into_iter().any(RecordKey::is_mergeable_page)
     }
 
     /// Returns the newest version of each page.

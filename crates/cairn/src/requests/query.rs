@@ -125,10 +125,11 @@ pub fn format_answer(answer: &Answer) -> String {
             coverage,
         ),
         format!(
-            "Estimated recall: {}. Last contact: {}. Next contact: {}.",
+            "Estimated recall: {}. Last contact: {}. Next contact: {}. Manifest: {}.",
             answer.estimated_recall.map_or("unknown".into(), |recall| format!("{recall:.2}")),
             format_time(answer.last_contact_at),
-            format_time(answer.next_contact_at)
+            format_time(answer.next_contact_at),
+            answer.manifest_number.map_or("unknown".into(), |number| number.to_string())
         ),
     ]);
     sections.extend(answer.truncated.then(|| "Truncated: the node holds more than the limits allow.".into()));

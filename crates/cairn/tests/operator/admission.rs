@@ -267,21 +267,38 @@ fn start_revoked_robot(workspace: &Workspace) -> ([NodeProcess; 2], String) {
     (nodes, id)
 }
 
-fn is_listed(workspace: &Workspace, station: &str, id: &str) -> bool {
+fn query_valley(workspace: &Workspace, node: &str) -> Value {
     workspace.write_file(
         "area.geojson",
         r#"{"type":"Polygon","coordinates":[[[20,68],[20.02,68],[20.02,68.02],[20,68.02],[20,68]]]}"#,
     );
-    workspace.run_command(&format!("query --geometry area.geojson --all --json --config {station}")).contains(id)
+    let answer = workspace.run_command(&format!("query --geometry area.geojson --all --json --config {node}"));
+    serde_json::from_str(&answer).unwrap()
 }
 
-/// A known issue, which no design avoids: neither node has any trace of the revocation.
+fn is_listed(workspace: &Workspace, station: &str, id: &str) -> bool {
+    query_valley(workspace, station).to_string().contains(id)
+}
+
+/// Neither node has any trace of the revocation, so no design lets the station refuse the robot.
 #[test]
-#[should_panic(expected = "north lists the capture of a revoked robot")]
-fn station_that_has_lost_a_revocation_refuses_the_robot() {
+fn station_that_has_lost_a_revocation_states_its_old_manifest_and_makes_no_claim() {
     let workspace = Workspace::new();
-    let (_nodes, id) = start_revoked_robot(&workspace);
-    assert!(!is_listed(&workspace, "north", &id), "north lists the capture of a revoked robot");
+    let (_nodes, _) = start_revoked_robot(&workspace);
+    let manifest: Value = serde_json::from_str(&workspace.run_command("fleet show --json")).unwrap();
+    let get_claim = |answer: &Value| answer["coverage"]["thaw_hole"]["complete_through"].clone();
+    // A station that has started claims within 5 s.
+    std::thread::sleep(Duration::from_secs(6));
+    let answer = query_valley(&workspace, "north");
+    assert!(answer["manifest_number"].as_u64().unwrap() < manifest["number"].as_u64().unwrap(), "{answer}");
+    assert_eq!(get_claim(&answer), Value::Null);
+
+    let _south = workspace.start_node("south");
+    workspace.wait_until("north", "query --geometry area.geojson", |answer| {
+        let has_claim = get_claim(answer).is_string();
+        assert!(!has_claim || answer["manifest_number"] == manifest["number"], "{answer}");
+        has_claim
+    });
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod admission;
 mod areas;
+mod backups;
 mod choice;
 mod files;
 mod footprints;

@@ -363,6 +363,48 @@ fn no_claim_crosses_between_manifests_that_differ_in_a_retracted_id_or_a_contest
 }
 
 #[test]
+fn no_claim_reaches_a_node_with_an_earlier_manifest() {
+    for (numbers, has_claim) in [([2, 1, 1], false), ([2, 2, 1], false), ([2, 1, 2], false), ([1, 2, 2], true)] {
+        let (mut fleet, path) = (TestFleet::new(), [STATION, SATELLITE, ROVER]);
+        let hole = archive_capture(&mut fleet, HOLE, 0, 0, PayloadSource::Upload);
+        for (node, number) in path.into_iter().zip(numbers) {
+            fleet.manifest.manifest_number = number;
+            fleet.publish_manifest([node]);
+        }
+        fleet.open_link(STATION, SATELLITE);
+        fleet.open_link(SATELLITE, ROVER);
+        fleet.run_seconds(30);
+        assert!(fleet.has_header(ROVER, hole));
+        assert_eq!(fleet.find_completeness(ROVER, 0, HOLE).is_some(), has_claim, "{numbers:?}");
+
+        fleet.manifest.manifest_number = 2;
+        fleet.publish_manifest(path);
+        fleet.run_seconds(10);
+        assert_complete(&fleet, hole);
+    }
+}
+
+#[test]
+fn stored_claim_does_not_count_after_a_start_under_an_earlier_manifest() {
+    for (node, number) in [(SATELLITE, 1), (SATELLITE, 2), (ROVER, 1), (ROVER, 2)] {
+        let mut fleet = TestFleet::new();
+        archive_capture(&mut fleet, HOLE, 0, 0, PayloadSource::Upload);
+        fleet.manifest.manifest_number = 2;
+        fleet.publish_manifest([STATION, SATELLITE, ROVER]);
+        fleet.open_link(STATION, node);
+        fleet.run_seconds(30);
+        fleet.close_link(STATION, node);
+        fleet.manifest.manifest_number = number;
+        fleet.publish_manifest([SATELLITE, ROVER]);
+        fleet.restart_node(node);
+        assert_eq!(fleet.find_completeness(ROVER, 0, HOLE).is_some(), (node, number) == (ROVER, 2));
+        fleet.open_link(SATELLITE, ROVER);
+        fleet.run_seconds(30);
+        assert_eq!(fleet.find_completeness(ROVER, 0, HOLE).is_some(), number == 2, "{node:?} under manifest {number}");
+    }
+}
+
+#[test]
 fn no_claim_reaches_a_node_that_lacks_a_redrawn_area_or_a_distinct_kind() {
     let set_area = |fleet: &mut TestFleet, east: f64| {
         let geometry = geo::Rect::new((-150.05, 68.0), (east, 68.03)).to_polygon().into();
