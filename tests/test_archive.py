@@ -274,7 +274,7 @@ def test_wrong_settings_stop_the_start_and_name_no_credential(fleet: Fleet, s3: 
 
 def archive_to_directory(fleet: Fleet, payloads: list[bytes]) -> tuple[Endpoint, dict[str, bytes]]:
     """Put each payload in a pack of its own, in the directory "archive"."""
-    (fleet.directory / "archive").mkdir()
+    (fleet.directory / "archive/packs").mkdir(parents=True)
     robot = fleet.start_node("rover")
     north = fleet.start_node("north", f'location = "{fleet.directory}/archive"\npack_delay_s = 0\nlocal_share = 0.0\n')
     stored: dict[str, bytes] = {}
@@ -360,7 +360,7 @@ def test_verify_fails_while_payloads_that_a_read_found_lost_are_missing(fleet: F
 
 
 def test_the_first_download_of_a_damaged_local_copy_gets_the_packed_one(fleet: Fleet) -> None:
-    (fleet.directory / "archive").mkdir()
+    (fleet.directory / "archive/packs").mkdir(parents=True)
     robot = fleet.start_node("rover")
     north = fleet.start_node("north", f'location = "{fleet.directory}/archive"\npack_delay_s = 0\n')
     [(observation_id, payload)] = put_random_payloads(robot, range(1)).items()
@@ -374,7 +374,7 @@ def test_the_first_download_of_a_damaged_local_copy_gets_the_packed_one(fleet: F
 
 
 def test_every_request_during_the_replacement_of_a_damaged_local_copy_succeeds(fleet: Fleet) -> None:
-    (fleet.directory / "archive").mkdir()
+    (fleet.directory / "archive/packs").mkdir(parents=True)
     robot = fleet.start_node("rover")
     north = fleet.start_node("north", f'location = "{fleet.directory}/archive"\npack_delay_s = 0\n')
     [(observation_id, payload)] = put_random_payloads(robot, range(1)).items()
@@ -423,16 +423,23 @@ def test_an_operator_verifies_the_packs_and_declares_an_outage_a_loss(fleet: Fle
     archive.mkdir()
     assert {fetch_payload(north, key).status_code for key in payloads} == {503}
     wait_until(lambda: get_status(north)["archive"]["error"] is not None)
+    assert "cannot confirm" in north.run_command(CAIRN, "archive", "confirm", check=False).stderr
     assert north.run_command(CAIRN, "archive", "declare-lost", check=False).returncode == 1
     north.run_command(CAIRN, "archive", "declare-lost", "--force")
     wait_until(lambda: all(fetch_payload(north, key).content == payload for key, payload in payloads.items()))
+    wait_until(lambda: any("cairn archive confirm" in warning for warning in get_status(north)["warnings"]))
+    wait_until(lambda: any(archive.glob("packs/*/*.parquet")))
+    assert (state := get_status(north)["archive"])["needs_confirmation"]
+    assert state["packed_count"] == 0
+    north.run_command(CAIRN, "archive", "confirm")
+    assert not get_status(north)["archive"]["needs_confirmation"]
     wait_until(lambda: (state := get_status(north)["archive"])["packed_count"] == 3 and state["error"] is None)
 
 
 def test_a_directory_needs_no_hard_links_and_may_have_an_unreadable_entry(fleet: Fleet) -> None:
     source, library = b"#include <errno.h>\nint linkat() { errno = EPERM; return -1; }", fleet.directory / "no_links.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=source, check=True)
-    (fleet.directory / "archive").mkdir()
+    (fleet.directory / "archive/packs").mkdir(parents=True)
     settings = f'location = "{fleet.directory}/archive"\npack_delay_s = 0\nlocal_share = 0.0\n'
     north = fleet.start_node("north", settings, LD_PRELOAD=str(library))
     payloads = put_random_payloads(fleet.start_node("rover"), range(1))

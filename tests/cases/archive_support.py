@@ -21,7 +21,9 @@ def wait_until(predicate, timeout_s):
 
 
 def set_archive(node, location, **settings):
-    """Replaces the [archive] table of node.toml. A location of None removes it."""
+    """Replaces the [archive] table of node.toml. A location of None removes it. An existing directory is confirmed."""
+    if location and os.path.isdir(location):
+        os.makedirs(f"{location}/packs", exist_ok=True)
     path = f"{node.bundle}/node.toml"
     config = open(path).read().split("\n[archive]")[0]
     if location:

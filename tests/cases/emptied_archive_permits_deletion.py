@@ -9,7 +9,8 @@ from custody_support import *
 stations = ["station-0", "station-1"]
 contacts = [("robot-0", "station-0", 5e7), ("robot-0", "station-1", 5e7), ("station-0", "station-1", 5e7)]
 with Fleet(get_base_port(19080), {"robot-0": 8e6, **dict.fromkeys(stations, 1e8)}, contacts, is_started=False) as fleet:
-    os.mkdir(archive_directory := f"{fleet.root}/archive")
+    archive_directory = f"{fleet.root}/archive"
+    os.makedirs(f"{archive_directory}/packs")
     fleet.append_config(
         "station-0", f'\n[archive]\nlocation = "{archive_directory}"\npack_delay_s = 1\nlocal_share = 0.0\n'
     )

@@ -9,7 +9,8 @@ PR_CAPBSET_DROP, CAP_DAC_OVERRIDE, CAP_DAC_READ_SEARCH = 24, 1, 2
 
 def add_archive(fleet, name, **settings):
     """Append an [archive] table for a new directory to the node.toml of `name`. Return the directory."""
-    os.mkdir(directory := f"{fleet.root}/{name}.archive")
+    directory = f"{fleet.root}/{name}.archive"
+    os.makedirs(f"{directory}/packs")
     settings = {"location": directory, "pack_delay_s": 1, "local_share": 0.0, **settings}
     fleet.append_config(
         name, "\n[archive]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items())

@@ -15,7 +15,8 @@ with Fleet(
     cycle_s=int(os.environ.get("CYCLE_S", 6000)),
     is_started=False,
 ) as fleet:
-    os.mkdir(archive_directory := f"{fleet.root}/archive")
+    archive_directory = f"{fleet.root}/archive"
+    os.makedirs(f"{archive_directory}/packs")
     fleet.append_config(
         "station-0", f'\n[archive]\nlocation = "{archive_directory}"\npack_delay_s = 1\nlocal_share = 0.0\n'
     )

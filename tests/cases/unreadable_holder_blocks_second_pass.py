@@ -20,7 +20,8 @@ with Fleet(
     speed=20,
     cycle_s=6000,
 ) as fleet:
-    os.mkdir(archive_directory := f"{fleet.root}/archive")
+    archive_directory = f"{fleet.root}/archive"
+    os.makedirs(f"{archive_directory}/packs")
     fleet.append_config(
         "station-0", f'\n[archive]\nlocation = "{archive_directory}"\npack_delay_s = 1\nlocal_share = 0.0\n'
     )

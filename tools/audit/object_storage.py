@@ -23,7 +23,7 @@ def enable_archives(bundles_directory: Path, archives_directory: Path, record: R
     """Must be called at the scenario's start."""
     for station in STATIONS:
         location = archives_directory.resolve() / station
-        location.mkdir(parents=True)
+        (location / "packs").mkdir(parents=True)
         with (bundles_directory / station / "node.toml").open("a") as file:
             file.write(f'[archive]\nlocation = "{location}"\nlocal_share = {LOCAL_SHARE}\npack_delay_s = 10\n')
     for fault in record.faults:

@@ -18,9 +18,9 @@ use crate::binding::{read_bindings, write_binding};
 use crate::bucket::{Bucket, BucketError};
 use crate::checked_contents::CheckedContents;
 use crate::claim::{ClaimError, Connection, Owner, connect_location, find_bound_claim};
-use crate::hidden_packs::HiddenPacks;
 use crate::loss_declaration::{has_declaration, remove_declaration};
 use crate::manifests::{ManifestFile, read_newest_manifest, upload_manifest};
+use crate::pack_links::PackLinks;
 use crate::reader::BucketReader;
 use crate::verification::read_clock_ms;
 
@@ -65,7 +65,7 @@ pub struct Archive {
     /// The failed attempts of each plan that has not been uploaded, by its number.
     pub(crate) upload_failure_counts: Mutex<BTreeMap<u32, u32>>,
     pub(crate) checked_contents: CheckedContents,
-    pub(crate) hidden_packs: Mutex<HiddenPacks>,
+    pack_links: Mutex<PackLinks>,
     /// With the second argument of [`Store::announce_outage`].
     announced_outage: Mutex<(Option<Outage>, BTreeMap<u32, AliasSet>)>,
     /// The consecutive adoptions that have skipped a pack.
@@ -86,7 +86,7 @@ impl Archive {
             release_lock: Mutex::default(),
             upload_failure_counts: Mutex::default(),
             checked_contents: CheckedContents::default(),
-            hidden_packs: Mutex::new(HiddenPacks::new(&settings.binding_directories, &settings.owner)),
+            pack_links: Mutex::new(PackLinks::new(&settings)),
             announced_outage: Mutex::default(),
             adoption_failure_count: 0.into(),
             accepts_skipped_packs: false.into(),
@@ -138,18 +138,22 @@ impl Archive {
             Err(BucketError::NotFound(_)) => self.reader.bucket.clone(),
             result => result.map_err(ClaimError::from)?,
         };
-        let connection =
-            match connect_location(&bucket, &self.store, owner, self.read_binding()?.as_ref(), binding_directories) {
-                // An index from a backup may predate the replacement of its archive, which the bundle records.
-                Err(error @ ClaimError::Misconfigured(_)) => {
-                    find_bound_claim(&bucket, owner, &read_bindings(binding_directories)).ok_or(error)?
-                }
-                result => result?,
-            };
-        self.hidden_packs.lock().follow_location(&bucket, &connection.claim_id, &self.store)?;
+        let connection = match connect_location(&bucket, &self.store, owner, self.read_binding()?.as_ref()) {
+            // An index from a backup may predate the replacement of its archive, which the bundle records.
+            Err(error @ ClaimError::Misconfigured(_)) => {
+                find_bound_claim(&bucket, owner, &read_bindings(binding_directories)).ok_or(error)?
+            }
+            result => result?,
+        };
+        self.pack_links.lock().migrate_links(&bucket, &connection, &self.store);
         let claim_id = Some(connection.claim_id.clone());
         self.bind_location(ArchiveBinding { location: self.format_location(), claim_id })?;
         Ok(connection)
+    }
+
+    /// Lets the station free local copies into the archive that is at its location now.
+    pub fn record_confirmation(&self) -> Result<()> {
+        self.reader.record_confirmation()
     }
 
     /// Notices an outage and its end while the thread that calls [`Self::connect_location`] has been busy for `interval`.

@@ -186,9 +186,11 @@ impl Bucket {
         Ok(Self { objects, directory: Some(path), descriptor: Some(Arc::new(descriptor)), ..self.clone() })
     }
 
-    /// `None` unless this is a result of [`Self::pin_directory`] for a directory.
-    pub(crate) fn get_descriptor(&self) -> Option<Arc<OwnedFd>> {
-        self.descriptor.clone()
+    /// Returns whether the location is a directory with the subdirectory `name`.
+    pub(crate) fn has_subdirectory(&self, name: &str) -> Result<bool> {
+        let Location::Directory(location) = &self.location else { return Ok(false) };
+        let path = self.directory.as_ref().unwrap_or(location).join(name);
+        self.run_blocking(move || Ok(path.is_dir()))
     }
 
     pub fn get_location(&self) -> &Location {
@@ -267,7 +269,7 @@ impl Bucket {
             let (objects, path, payload) = (self.objects.clone(), Path::from(name), bytes.clone().into());
             let request = async move { objects.put_opts(&path, payload, mode.into()).await.map(drop) };
             self.run_transfer(bytes.len() as u64, async {
-                let Some(descriptor) = self.get_descriptor() else { return request.await };
+                let Some(descriptor) = self.descriptor.clone() else { return request.await };
                 // A write to a file outlasts its timeout, and its descriptor's number must not be reused meanwhile.
                 tokio::spawn(async move { (request.await, descriptor).0 }).await?
             })

@@ -12,8 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::binding::read_bindings;
 use crate::bucket::{Bucket, BucketError};
-use crate::directory::{find_empty_mount_point, has_mounted_volume};
-use crate::hidden_packs::can_link_packs;
+use crate::confirmation::{has_confirmation, write_confirmation};
 use crate::location::Location;
 use crate::loss_declaration::has_declaration;
 use crate::objects::{PACK_DIRECTORY, format_pack_name, parse_pack_name};
@@ -21,8 +20,6 @@ use crate::objects::{PACK_DIRECTORY, format_pack_name, parse_pack_name};
 /// Bounds the requests of one search for a readable pack.
 const MAX_TRIED_PACK_COUNT: usize = 16;
 const CLAIM_OBJECT: &str = "cairn-archive.json";
-const FSTAB_FILE: &str = "/etc/fstab";
-const MOUNTINFO_FILE: &str = "/proc/self/mountinfo";
 const ARCHIVE_FORMAT: u32 = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,10 +72,17 @@ fn read_claim(bucket: &Bucket) -> Result<Option<Claim>, ClaimError> {
     }
 }
 
+/// Returns the station that has claimed the location, and the id of its claim.
+pub fn read_claim_identity(bucket: &Bucket) -> Result<Option<(Owner, String)>, ClaimError> {
+    Ok(read_claim(bucket)?.map(|claim| (claim.owner, claim.id)))
+}
+
 /// How to recognize a location that has been found to be this station's.
 #[derive(Clone, Debug)]
 pub struct Connection {
     pub claim_id: String,
+    /// Whether the location had the operator's confirmation when the station connected.
+    pub is_confirmed: bool,
     /// Set while the claim can be neither read nor restored.
     pub substitute: Option<ClaimSubstitute>,
 }
@@ -91,6 +95,10 @@ pub struct ClaimSubstitute {
 }
 
 impl Connection {
+    fn new(bucket: &Bucket, claim_id: &str) -> Self {
+        Self { claim_id: claim_id.into(), is_confirmed: has_confirmation(bucket) == Ok(true), substitute: None }
+    }
+
     pub fn confirm_location(&self, bucket: &Bucket) -> Result<(), ClaimError> {
         if let Some(substitute) = &self.substitute {
             return Ok(bucket.read_range(&substitute.pack_name, 0..1).map(drop)?);
@@ -109,21 +117,25 @@ fn describe_missing_claim() -> ClaimError {
     ClaimError::Outage(format!("{CLAIM_OBJECT} is missing; check that the location exists and is mounted"))
 }
 
+fn convert_write_error(bucket: &Bucket, error: BucketError) -> ClaimError {
+    match (error, bucket.get_location()) {
+        (BucketError::Refused(cause) | BucketError::Failed(cause), Location::Directory(_)) => {
+            ClaimError::Misconfigured(format!("the directory is not writable: {cause}"))
+        }
+        (error, _) => error.into(),
+    }
+}
+
 /// Creates the claim unless there is one, and checks that the location then has this one. Of two stations that claim
 /// at once, only one reads its own claim back.
 fn write_claim(bucket: &Bucket, owner: &Owner, claim_id: &str) -> Result<Connection, ClaimError> {
     let claim = Claim { format: ARCHIVE_FORMAT, owner: owner.clone(), id: claim_id.into() };
     match bucket.create_object(CLAIM_OBJECT, serde_json::to_vec(&claim).expect("a claim is valid JSON").into()) {
         Ok(()) | Err(BucketError::AlreadyExists(_)) => {}
-        Err(BucketError::Refused(cause) | BucketError::Failed(cause))
-            if matches!(bucket.get_location(), Location::Directory(_)) =>
-        {
-            return Err(ClaimError::Misconfigured(format!("the directory is not writable: {cause}")));
-        }
-        Err(error) => return Err(error.into()),
+        Err(error) => return Err(convert_write_error(bucket, error)),
     }
     read_claim(bucket)?.map_or(Ok(()), |stored| check_claim(&stored, owner))?;
-    let connection = Connection { claim_id: claim.id, substitute: None };
+    let connection = Connection::new(bucket, claim_id);
     connection.confirm_location(bucket).map(|()| connection)
 }
 
@@ -134,7 +146,6 @@ pub fn connect_location(
     store: &Store,
     owner: &Owner,
     binding: Option<&ArchiveBinding>,
-    binding_directories: &[PathBuf],
 ) -> Result<Connection, ClaimError> {
     let state = store.read_archive_state()?;
     let is_known = binding.is_some_and(|binding| binding.location == bucket.get_location().to_string());
@@ -144,44 +155,27 @@ pub fn connect_location(
     let connection = match (read_claim(bucket), expected_id) {
         (Ok(Some(claim)), _) => {
             check_claim(&claim, owner)?;
-            // A station that has claimed an empty mount point changes to the archive once that is mounted. It changes only
-            // to the larger of the two, so a mount that comes and goes cannot void its receipts again.
-            let may_change = || {
-                let indexed_count = store.find_last_pack()?.map_or(0, |pack| pack.number as usize);
-                let is_larger =
-                    || Ok::<_, ClaimError>(is_known && count_packs(bucket, indexed_count + 1)? > indexed_count);
-                Ok::<_, ClaimError>(state.is_synchronized && (state.packed_count == 0 || is_larger()?))
-            };
-            if expected_id.is_some_and(|id| id != claim.id) {
-                if !may_change()? {
-                    return Err(describe_wrong_archive(binding));
-                }
-                if state.packed_count > 0 {
-                    tracing::error!(
-                        location = bucket.get_location().to_string(),
-                        packed_count = state.packed_count,
-                        "a larger archive hides this station's packs; if missing_count stays above 0, \
-                         run `cairn import` on the directory beneath the mount"
-                    );
-                }
+            // A station that has claimed an empty mount point has freed nothing, and changes to the volume on top of it.
+            if expected_id.is_some_and(|id| id != claim.id) && !(state.is_synchronized && state.packed_count == 0) {
+                return Err(describe_wrong_archive(binding));
             }
-            if is_known {
-                Connection { claim_id: claim.id, substitute: None }
-            } else {
-                write_claim(bucket, owner, &claim.id)?
-            }
+            if is_known { Connection::new(bucket, &claim.id) } else { write_claim(bucket, owner, &claim.id)? }
         }
         (Ok(None), None) => {
-            check_unclaimed(bucket, is_known, binding_directories)?;
+            check_unclaimed(bucket, is_known)?;
+            // A station creates that directory only after its claim, so this one is the operator's.
+            if bucket.has_subdirectory(PACK_DIRECTORY)? && !has_packs(bucket)? {
+                write_confirmation(bucket).map_err(|error| convert_write_error(bucket, error))?;
+            }
             write_claim(bucket, owner, &format!("{:032x}", rand::random::<u128>()))?
         }
         (Ok(None), Some(id)) => match find_listed_pack(bucket, store)? {
             Some(pack_name) => {
-                write_claim(bucket, owner, id).unwrap_or_else(|error| substitute_claim(id, pack_name, &error))
+                write_claim(bucket, owner, id).unwrap_or_else(|error| substitute_claim(bucket, id, pack_name, &error))
             }
             None if !is_known => return Err(describe_wrong_archive(binding)),
             // A location with other packs is no empty mount point, and an index without packs can lose none.
-            None if count_packs(bucket, 1)? > 0
+            None if has_packs(bucket)?
                 || (matches!(bucket.get_location(), Location::S3 { .. }) && store.find_pack_after(0)?.is_none()) =>
             {
                 write_claim(bucket, owner, id)?
@@ -189,7 +183,7 @@ pub fn connect_location(
             None => return Err(describe_missing_claim()),
         },
         (Err(error), Some(id)) if is_known => match find_listed_pack(bucket, store) {
-            Ok(Some(pack_name)) => substitute_claim(id, pack_name, &error),
+            Ok(Some(pack_name)) => substitute_claim(bucket, id, pack_name, &error),
             _ => return Err(error),
         },
         (Err(error), _) => return Err(error),
@@ -219,8 +213,8 @@ pub fn check_location(
     let expected_id = binding.filter(|_| needs_packs).and_then(|binding| binding.claim_id.as_ref());
     let is_own_archive = match (read_claim(bucket)?, expected_id) {
         (Some(claim), id) => check_claim(&claim, owner).map(|()| id.is_none_or(|id| *id == claim.id))?,
-        (None, Some(_)) => count_packs(bucket, 1)? > 0,
-        (None, None) => check_unclaimed(bucket, false, binding_directories).map(|()| true)?,
+        (None, Some(_)) => has_packs(bucket)?,
+        (None, None) => check_unclaimed(bucket, false).map(|()| true)?,
     };
     if !is_own_archive {
         return Err(describe_wrong_archive(binding));
@@ -238,14 +232,12 @@ pub fn find_bound_claim(bucket: &Bucket, owner: &Owner, bindings: &[ArchiveBindi
     let mut ids = bindings.iter().filter(|it| it.location == location).filter_map(|it| it.claim_id.as_ref());
     let claim = read_claim(bucket).ok()??;
     let is_bound = check_claim(&claim, owner).is_ok() && ids.any(|id| *id == claim.id);
-    is_bound.then_some(Connection { claim_id: claim.id, substitute: None })
+    is_bound.then(|| Connection::new(bucket, &claim.id))
 }
 
-fn substitute_claim(claim_id: &str, pack_name: String, error: &ClaimError) -> Connection {
-    Connection {
-        claim_id: claim_id.into(),
-        substitute: Some(ClaimSubstitute { pack_name, claim_error: error.to_string() }),
-    }
+fn substitute_claim(bucket: &Bucket, claim_id: &str, pack_name: String, error: &ClaimError) -> Connection {
+    let substitute = Some(ClaimSubstitute { pack_name, claim_error: error.to_string() });
+    Connection { substitute, ..Connection::new(bucket, claim_id) }
 }
 
 fn check_claim(claim: &Claim, owner: &Owner) -> Result<(), ClaimError> {
@@ -285,49 +277,21 @@ fn find_listed_pack(bucket: &Bucket, store: &Store) -> Result<Option<String>, Cl
     }
 }
 
-/// Stops counting at `max_count`.
-fn count_packs(bucket: &Bucket, max_count: usize) -> Result<usize, ClaimError> {
-    let mut pack_count = 0;
+fn has_packs(bucket: &Bucket) -> Result<bool, ClaimError> {
+    let mut has_pack = false;
     let result = bucket.visit_objects(PACK_DIRECTORY, |object| {
-        pack_count += usize::from(parse_pack_name(object.location.as_ref()).is_some());
-        pack_count < max_count
+        has_pack = parse_pack_name(object.location.as_ref()).is_some();
+        !has_pack
     });
     match result {
         Err(BucketError::Refused(cause)) if cause.contains("NoSuchBucket") => Err(BucketError::NotFound(cause).into()),
-        result => Ok(result.map(|()| pack_count)?),
+        result => Ok(result.map(|()| has_pack)?),
     }
-}
-
-/// Refuses an unclaimed directory that may be an empty mount point, unless its packs would stay reachable beneath a mount.
-fn check_mount(bucket: &Bucket, binding_directories: &[PathBuf]) -> Result<(), ClaimError> {
-    let Location::Directory(path) = bucket.get_location().clone() else { return Ok(()) };
-    let binding_directories = binding_directories.to_vec();
-    let is_safe = move || {
-        Ok(path.join(PACK_DIRECTORY).is_dir()
-            || can_link_packs(&path, &binding_directories)
-            || has_mounted_volume(&path.canonicalize()?, &std::fs::read_to_string(MOUNTINFO_FILE)?))
-    };
-    if bucket.run_blocking(is_safe)? {
-        return Ok(());
-    }
-    Err(ClaimError::Outage(format!(
-        "the directory may be an empty mount point; mount the archive on it, or confirm that it is the archive by \
-         creating the directory {PACK_DIRECTORY:?} in it"
-    )))
 }
 
 /// `is_known`: the station has used this location before, so packs in it are its own.
-fn check_unclaimed(bucket: &Bucket, is_known: bool, binding_directories: &[PathBuf]) -> Result<(), ClaimError> {
-    if let Location::Directory(path) = bucket.get_location() {
-        let (path, checked_path) = (path.clone(), path.clone());
-        let find_mount_point = move || {
-            find_empty_mount_point(&checked_path.canonicalize().ok()?, &std::fs::read_to_string(FSTAB_FILE).ok()?)
-        };
-        if let Some(mount_point) = bucket.run_blocking(move || Ok(find_mount_point()))? {
-            return Err(ClaimError::Outage(format!(
-                "nothing is mounted on {mount_point:?}; mount it, or remove it from {FSTAB_FILE}"
-            )));
-        }
+fn check_unclaimed(bucket: &Bucket, is_known: bool) -> Result<(), ClaimError> {
+    if let Location::Directory(path) = bucket.get_location().clone() {
         let find_refusal = move || {
             let Some(path) = path.canonicalize().ok().filter(|path| path.is_dir()) else {
                 return Some("it is not an existing directory".into());
@@ -338,9 +302,8 @@ fn check_unclaimed(bucket: &Bucket, is_known: bool, binding_directories: &[PathB
         if let Some(reason) = bucket.run_blocking(move || Ok(find_refusal()))? {
             return Err(ClaimError::Misconfigured(reason));
         }
-        check_mount(bucket, binding_directories)?;
     }
-    if !is_known && count_packs(bucket, 1)? > 0 {
+    if !is_known && has_packs(bucket)? {
         let reason = format!("it holds packs but no {CLAIM_OBJECT}; use an empty location, and `cairn import` these");
         return Err(ClaimError::Misconfigured(reason));
     }

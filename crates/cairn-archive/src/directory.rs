@@ -2,13 +2,12 @@
 
 use std::fs::{self, DirEntry, File, ReadDir};
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
-use std::os::unix::fs::MetadataExt;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 
 use cairn_store::page_cache::read_from_disk;
 use object_store::ObjectMeta;
-use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
+use rustix::fs::{Mode, OFlags};
 
 /// The files of one batch share a timeout, and each may cost a round trip to a file server.
 const BATCH_FILE_COUNT: usize = 100;
@@ -36,58 +35,6 @@ pub fn hash_durable_file<'a>(file: &File, directories: impl Iterator<Item = &'a 
         hasher.update(&read_from_disk(file, offset..size_bytes.min(offset + HASHED_PART_BYTES))?);
     }
     Ok(hasher.finalize())
-}
-
-/// Returns whether `directory` is on the mount of one of `paths`. False on Linux before 5.8, which does not tell.
-pub fn shares_mount(directory: &OwnedFd, paths: &[PathBuf]) -> bool {
-    let read_mount_id = |descriptor: &OwnedFd| {
-        let status = rustix::fs::statx(descriptor.as_fd(), "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID).ok()?;
-        (status.stx_mask & StatxFlags::MNT_ID.bits() != 0).then_some(status.stx_mnt_id)
-    };
-    let mut other_ids = paths.iter().filter_map(|path| read_mount_id(&open_directory(path).ok()?));
-    read_mount_id(directory).is_some_and(|id| other_ids.any(|other_id| other_id == id))
-}
-
-/// Returns a mount point of the table `fstab` at or above the canonical `path`, on which nothing is mounted. It compares
-/// devices, because a service's sandbox makes each of its writable paths a mount. So it cannot judge a bind mount.
-pub fn find_empty_mount_point(path: &Path, fstab: &str) -> Option<PathBuf> {
-    let read_device = |path: &Path| Some(path.metadata().ok()?.dev());
-    fstab.lines().filter(|line| !line.trim_start().starts_with('#')).find_map(|line| {
-        let fields: Vec<_> = line.split_whitespace().collect();
-        let mount_point = fs::canonicalize(fields.get(1)?.replace(r"\040", " ")).ok()?;
-        let is_bind = fields.get(3).is_some_and(|options| options.split(',').any(|it| matches!(it, "bind" | "rbind")));
-        let is_empty =
-            path.starts_with(&mount_point) && read_device(&mount_point)? == read_device(mount_point.parent()?)?;
-        (is_empty && !is_bind).then_some(mount_point)
-    })
-}
-
-/// One line of `/proc/self/mountinfo`.
-struct Mount<'a> {
-    id: &'a str,
-    parent_id: &'a str,
-    device: &'a str,
-    /// The directory of its file system that it shows.
-    root: PathBuf,
-    mount_point: PathBuf,
-}
-
-/// Returns whether the table `mountinfo` has a mount on the canonical `path` that shows another directory than the one
-/// beneath it. A service's sandbox binds each of its writable paths onto itself, an empty mount point too.
-pub fn has_mounted_volume(path: &Path, mountinfo: &str) -> bool {
-    let decode_path = |field: &str| PathBuf::from(field.replace(r"\040", " "));
-    let mounts = Vec::from_iter(mountinfo.lines().filter_map(|line| {
-        let [id, parent_id, device, root, mount_point, ..] = line.split(' ').collect::<Vec<_>>()[..] else {
-            return None;
-        };
-        Some(Mount { id, parent_id, device, root: decode_path(root), mount_point: decode_path(mount_point) })
-    }));
-    let is_bound_onto_itself = |mount: &Mount| {
-        mounts.iter().filter(|parent| parent.id == mount.parent_id && parent.device == mount.device).any(|parent| {
-            path.strip_prefix(&parent.mount_point).is_ok_and(|suffix| parent.root.join(suffix) == mount.root)
-        })
-    };
-    mounts.iter().any(|mount| mount.mount_point == path && !is_bound_onto_itself(mount))
 }
 
 /// Returns whether the entry may be or contain an object. Below their prefixes, all names are numbers or hashes up to the
@@ -163,45 +110,5 @@ impl FileListing {
     /// Returns the first error of an entry that the listing has left out.
     pub fn into_error(self) -> Option<String> {
         self.error
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_listed_mount_point_without_its_file_system_is_empty() {
-        let root = tempfile::tempdir().unwrap();
-        let mount_point = root.path().canonicalize().unwrap().join("north volume");
-        fs::create_dir_all(mount_point.join("archive")).unwrap();
-        let field = mount_point.to_str().unwrap().replace(' ', r"\040");
-        for (line, is_empty) in [
-            (format!("nas:/north\t{field}/ nfs nofail 0 0"), true),
-            (format!(" # {field} nfs"), false),
-            (format!("/srv {field} none rw,bind"), false),
-            (format!("nas:/south {field}-2 nfs"), false),
-        ] {
-            let fstab = format!("/dev/sda1 / ext4 defaults\n\n{line}\n");
-            let expected = is_empty.then(|| mount_point.clone());
-            assert_eq!(find_empty_mount_point(&mount_point.join("archive"), &fstab), expected, "{line}");
-        }
-        assert_eq!(find_empty_mount_point(Path::new("/proc/sys"), "proc /proc proc defaults"), None);
-    }
-
-    #[test]
-    fn a_directory_that_is_only_bound_onto_itself_has_no_volume() {
-        for (lines, expected) in [
-            ("", false),
-            (r"2 1 8:1 /@/mnt/an\040archive /mnt/an\040archive rw", false),
-            (r"2 1 0:50 / /mnt rw", false),
-            ("2 1 0:50 / /mnt rw\n3 2 0:50 /an\\040archive /mnt/an\\040archive rw", false),
-            (r"2 1 0:50 / /mnt/an\040archive rw", true),
-            (r"2 1 8:1 /@/srv/volume /mnt/an\040archive rw", true),
-            ("2 1 0:50 / /mnt/an\\040archive rw\n3 2 0:50 / /mnt/an\\040archive rw", true),
-        ] {
-            let mountinfo = format!("1 0 8:1 /@ / rw - btrfs /dev/sda1 rw\n{lines}\n");
-            assert_eq!(has_mounted_volume(Path::new("/mnt/an archive"), &mountinfo), expected, "{lines}");
-        }
     }
 }

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use crate::bucket::{Bucket, BucketError};
 use crate::claim::{ClaimError, Connection};
+use crate::confirmation::write_confirmation;
 use crate::objects::format_pack_name;
 
 /// During an outage every read fails, and a few suspects suffice to report that.
@@ -86,6 +87,18 @@ impl BucketReader {
 
     pub fn is_connected(&self) -> bool {
         !self.is_location_failing() && self.connection.lock().is_some()
+    }
+
+    /// Returns whether the station is connected to a directory that the operator has yet to confirm.
+    pub fn needs_confirmation(&self) -> bool {
+        self.connection.lock().as_ref().is_some_and(|connection| !connection.is_confirmed)
+    }
+
+    /// Writes the operator's confirmation. It fails unless the location has the claim that the station is connected to.
+    pub fn record_confirmation(&self) -> anyhow::Result<()> {
+        write_confirmation(&self.open_for_writing()?)?;
+        self.connection.lock().iter_mut().for_each(|connection| connection.is_confirmed = true);
+        Ok(())
     }
 
     /// Succeeds only if the location is readable now, and is this station's archive.

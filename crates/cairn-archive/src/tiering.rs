@@ -8,6 +8,8 @@ use parking_lot::Mutex;
 
 use crate::archive::Archive;
 use crate::bucket::{Bucket, BucketError};
+use crate::confirmation::has_confirmation;
+use crate::location::Location;
 use crate::objects::{create_and_verify, format_pack_name};
 use crate::pack_index::upload_index;
 use crate::verification::PackCondition;
@@ -106,6 +108,15 @@ impl Archive {
         *self.upload_failure_counts.lock().entry(plan.number).and_modify(|count| *count += 1).or_insert(1)
     }
 
+    /// Asks one pinned directory, because a mount may have come or gone since the connection or the pack's check.
+    fn is_in_confirmed_location(&self, pack: &StoredPack) -> Result<bool> {
+        if matches!(self.reader.bucket.get_location(), Location::S3 { .. }) {
+            return Ok(true);
+        }
+        let bucket = self.reader.open_for_writing()?;
+        Ok(has_confirmation(&bucket)? && bucket.read_size(&format_pack_name(&pack.hash))? == pack.size_bytes)
+    }
+
     /// Frees the local copies of the oldest packs while payloads use more than their share of the local capacity.
     pub fn release_packs(&self) -> Result<()> {
         let Some(_guard) = self.release_lock.try_lock() else { return Ok(()) };
@@ -113,6 +124,7 @@ impl Archive {
         loop {
             let capacity = self.store.measure_capacity();
             if self.reader.is_location_failing()
+                || self.reader.needs_confirmation()
                 || capacity.used_bytes as f64 <= self.settings.local_share * capacity.capacity_bytes as f64
             {
                 return Ok(());
@@ -120,7 +132,10 @@ impl Archive {
             let Some(pack) = self.store.find_releasable_pack_after(number)? else { return Ok(()) };
             number = pack.number;
             // The scrub retries a pack that could not be read.
-            if pack.failure_count == 0 && self.check_pack(&pack)? == PackCondition::Intact {
+            if pack.failure_count == 0
+                && self.check_pack(&pack)? == PackCondition::Intact
+                && self.is_in_confirmed_location(&pack.stored)?
+            {
                 self.release_pack(pack.number)?;
             }
         }

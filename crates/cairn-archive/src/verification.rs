@@ -75,9 +75,6 @@ impl Archive {
         let condition = match result {
             Ok(entries) => {
                 let condition = if entries.is_some() { PackCondition::Intact } else { PackCondition::Damaged };
-                if condition == PackCondition::Intact {
-                    self.hidden_packs.lock().link_pack(&pack.stored.hash);
-                }
                 self.store.record_verification(pack.number, read_clock_ms(), entries)?;
                 condition
             }

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use crate::archive::{Archive, ArchiveSettings};
 use crate::loss_declaration::write_declaration;
 use crate::manifests::ManifestFile;
+use crate::reader::BucketReader;
 use crate::scrub::ScrubSchedule;
 
 const STEP_INTERVAL: Duration = Duration::from_millis(200);
@@ -60,12 +61,13 @@ enum Task {
     Listing,
 }
 
-/// What a node's API shares with the threads. No call waits for the object store, and no text contains credentials.
+/// What a node's API shares with the threads. Only a confirmation waits for the object store, and no text contains credentials.
 pub struct ArchiveControl {
     settings: ArchiveSettings,
     location: String,
     errors: Mutex<BTreeMap<Task, String>>,
     is_loss_declared: AtomicBool,
+    reader: Arc<BucketReader>,
 }
 
 impl ArchiveControl {
@@ -80,6 +82,15 @@ impl ArchiveControl {
     /// Returns the error of a task whose last attempt failed. The store has those of single packs.
     pub fn get_error(&self) -> Option<String> {
         self.errors.lock().values().next().cloned()
+    }
+
+    pub fn needs_confirmation(&self) -> bool {
+        self.reader.needs_confirmation()
+    }
+
+    /// See [`Archive::record_confirmation`].
+    pub fn record_confirmation(&self) -> Result<()> {
+        self.reader.record_confirmation()
     }
 
     /// Schedules [`Archive::declare_loss`], durably. It waits for the local disk.
@@ -294,6 +305,7 @@ impl ArchiveWorker {
             location: archive.format_location(),
             errors: Mutex::default(),
             is_loss_declared: false.into(),
+            reader: archive.reader.clone(),
         });
         let shared =
             Shared { is_restart_requested: false.into(), has_unindexed_packs: Mutex::default(), archive, control };

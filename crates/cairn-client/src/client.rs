@@ -217,6 +217,11 @@ impl Client {
         Ok(self.transport.send_request(request, Some(frame_and_payload.into())).await?.0 == StatusCode::CREATED)
     }
 
+    /// Confirms that a station's directory is its archive, so that it may free local copies. Needs the scope `admin`.
+    pub async fn confirm_archive(&self) -> Result<(), Error> {
+        self.send_request(self.build_request(Method::POST, &["admin", "archive", "confirm"])).await.map(drop)
+    }
+
     /// Makes a station verify all its packs; its status shows the progress. Needs the scope `admin`.
     pub async fn verify_archive(&self) -> Result<(), Error> {
         self.send_request(self.build_request(Method::POST, &["admin", "archive", "verify"])).await.map(drop)

@@ -52,14 +52,17 @@ fn get_default_scrub_bytes_per_day() -> u64 {
     100_000_000_000
 }
 
-/// What the rest of the node may ask of its archive. No call waits, and no text contains credentials.
+/// What the rest of the node may ask of its archive. Only two calls wait, and no text contains credentials.
 pub(crate) trait ArchiveHandle: Send + Sync {
     fn get_location(&self) -> &str;
     /// Returns why a task's last attempt failed.
     fn get_error(&self) -> Option<String>;
     fn get_local_share(&self) -> f64;
     fn get_scrub_period(&self) -> Duration;
-    /// Unlike the other calls, it waits for the local disk.
+    fn needs_confirmation(&self) -> bool;
+    /// Waits for the object store.
+    fn record_confirmation(&self) -> Result<()>;
+    /// Waits for the local disk.
     fn declare_loss(&self);
 }
 

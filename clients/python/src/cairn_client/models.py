@@ -321,6 +321,7 @@ class Archive(BaseModel):
     pending_check_count: int = 0
     damaged_object_count: int = 0
     unrecovered_count: int = 0
+    needs_confirmation: bool = False
 
 
 class StationClaims(BaseModel):

@@ -240,7 +240,7 @@ fn a_location_that_was_never_listed_has_unindexed_packs_until_its_loss_is_declar
 fn a_declared_loss_outlasts_a_stop_that_precedes_its_effect() {
     let (root, disk) = (tempfile::tempdir().unwrap(), Disk::new(STATION));
     let [old, new] = ["old", "new"].map(|name| root.path().join(name));
-    [&old, &new].into_iter().for_each(|path| std::fs::create_dir(path).unwrap());
+    [&old, &new].into_iter().for_each(|path| std::fs::create_dir_all(path.join("packs")).unwrap());
     let settings = ArchiveSettings { binding_directories: vec![disk.path().into()], ..create_settings("north") };
     let station = connect_with_settings(&disk, &old, settings.clone()).unwrap();
     station.pack_separately(0..2);

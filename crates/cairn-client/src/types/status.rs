@@ -119,6 +119,9 @@ pub struct Archive {
     /// The part of `missing_count` that the station has lost or refused. After a new or restored disk, that is all it lacked.
     #[serde(default)]
     pub unrecovered_count: u64,
+    /// The location is a directory that the operator has not confirmed, so the station frees no local copy.
+    #[serde(default)]
+    pub needs_confirmation: bool,
 }
 
 /// Payloads removed since the start, by reason.

@@ -100,6 +100,7 @@ fn collect_routes() -> OpenApiRouter<Arc<Context>> {
         .routes(routes!(fleet::list_areas))
         .routes(routes!(fleet::list_records, fleet::publish_records))
         .routes(routes!(import::import_observation))
+        .routes(routes!(packs::confirm_archive))
         .routes(routes!(packs::verify_archive))
         .routes(routes!(packs::declare_archive_lost))
         .routes(routes!(dashboard::get_schedule))

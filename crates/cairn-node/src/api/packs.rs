@@ -31,7 +31,20 @@ pub fn describe_archive(node: &NodeHandle, capacity: &Capacity) -> Result<Option
         pending_check_count: checks.due_count.into(),
         damaged_object_count: node.store.count_damaged_objects()?.into(),
         unrecovered_count: 0,
+        needs_confirmation: archive.needs_confirmation(),
     }))
+}
+
+pub fn describe_archive_problem(archive: &Archive) -> Option<String> {
+    match &archive.error {
+        Some(error) => Some(format!("the archive's object store is failing: {error}")),
+        None if archive.needs_confirmation => Some(format!(
+            "nothing is freed on this disk until the archive {} is confirmed; check that its volume is mounted, then \
+             run `cairn archive confirm`",
+            archive.location
+        )),
+        None => None,
+    }
 }
 
 fn get_archive(api: &Api) -> ApiResult<&Arc<dyn ArchiveHandle>> {
@@ -50,6 +63,18 @@ pub async fn verify_archive(api: Api) -> ApiResult<StatusCode> {
     get_archive(&api)?;
     api.node.run_on_store(Store::request_all_checks).await??;
     Ok(StatusCode::ACCEPTED)
+}
+
+/// Confirm the archive's directory
+///
+/// States that the directory is the archive, and not the empty mount point of its volume. Until then, the station frees
+/// no local copy. Needs the `admin` scope. Status 409: the station is not connected to it, or cannot write to it.
+#[utoipa::path(post, path = "/v1/admin/archive/confirm", responses((status = 204, description = "Confirmed")))]
+pub async fn confirm_archive(api: Api) -> ApiResult<StatusCode> {
+    let archive = get_archive(&api)?.clone();
+    let result = api.node.run_on_store(move |_| archive.record_confirmation()).await?;
+    result.map_err(|error| ApiError::new(StatusCode::CONFLICT, format!("cannot confirm the archive: {error:#}")))?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// Declare the archive's outage a loss

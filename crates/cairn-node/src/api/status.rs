@@ -11,7 +11,7 @@ use super::Api;
 use super::convert::{compute_age_s, convert_position, convert_role, convert_time, get_node_name, list_node_names};
 use super::header_warnings::list_header_warnings;
 use super::operator_warnings::list_operator_warnings;
-use super::packs::describe_archive;
+use super::packs::{describe_archive, describe_archive_problem};
 use super::problem::ApiResult;
 use super::tls::describe_expiry;
 use crate::capacity::describe_shortage;
@@ -32,10 +32,7 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
         ))
     };
     let (capacity, repeat_count, damage, archive) = api.node.run_on_store(read_store).await??;
-    let archive_warning = archive
-        .as_ref()
-        .and_then(|archive| archive.error.as_ref())
-        .map(|error| format!("the archive's object store is failing: {error}"));
+    let archive_warning = archive.as_ref().and_then(describe_archive_problem);
     let header_warnings = list_header_warnings(&api.node).await?;
     let mut status = api.node.get_status().await?;
     let (id, snapshot, now) = (api.node.id(), api.node.get_snapshot(), api.node.now());

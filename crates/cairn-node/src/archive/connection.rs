@@ -35,6 +35,14 @@ impl ArchiveHandle for ArchiveControl {
         self.get_settings().scrub_period
     }
 
+    fn needs_confirmation(&self) -> bool {
+        self.needs_confirmation()
+    }
+
+    fn record_confirmation(&self) -> Result<()> {
+        self.record_confirmation()
+    }
+
     fn declare_loss(&self) {
         self.declare_loss();
     }

@@ -21,6 +21,8 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    /// State that the archive's volume is mounted on its directory, so that the station may free local copies
+    Confirm,
     /// Read and verify every pack now, and exit with status 1 if any is damaged or unreadable, or a lost payload is not recovered
     Verify,
     /// Treat the packs that the station cannot read as lost, so that it fetches their payloads from its peers
@@ -33,6 +35,7 @@ enum Command {
 
 pub fn run_command(Arguments { command, connection }: Arguments) -> Result<()> {
     connection.run_requests(Scope::Admin, async |client| match command {
+        Command::Confirm => confirm_archive(client).await,
         Command::Verify => verify_archive(client).await,
         Command::DeclareLost { force } => declare_loss(client, force).await,
     })
@@ -40,6 +43,14 @@ pub fn run_command(Arguments { command, connection }: Arguments) -> Result<()> {
 
 fn get_archive(status: &Status) -> Result<&Archive> {
     status.archive.as_ref().with_context(|| format!("node {:?} has no [archive]", status.node))
+}
+
+async fn confirm_archive(client: &Client) -> Result<()> {
+    let status = client.get_status().await?;
+    let location = &get_archive(&status)?.location;
+    client.confirm_archive().await?;
+    println!("The archive {location} is confirmed; the station may free the local copies of its packs.");
+    Ok(())
 }
 
 async fn verify_archive(client: &Client) -> Result<()> {

@@ -20,7 +20,7 @@ use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::sync::mpsc;
 
-use super::import_sources::{find_archive_location, find_data_directories};
+use super::import_sources::{ArchiveClaim, UnlistedArchive, find_data_directories};
 use crate::connection::{Connection, read_file};
 use crate::fleet::station::require_records;
 use crate::signals::run_until_signal;
@@ -80,21 +80,20 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     let (mut sources, mut problems, mut unlisted_archives) = (Vec::new(), Vec::new(), Vec::new());
     for text in &arguments.sources {
         for source in Source::parse(text, &mut problems)? {
-            if let Source::DataDirectory(directory) = &source
-                && let Some(location) = find_archive_location(Path::new(text))
-                && !Extraction::new(directory).lists_packed_payloads()?
-            {
-                unlisted_archives.push(format!(
-                    "the index of {directory:?} does not show what is only in packs; also import the location in its \
-                     [archive], {location:?}"
-                ));
+            if let Source::DataDirectory(directory) = &source {
+                unlisted_archives.extend(UnlistedArchive::find(Path::new(text), directory)?);
             }
             sources.push(source);
         }
     }
-    if sources.iter().all(|source| matches!(source, Source::DataDirectory(_) | Source::PackFile(_))) {
-        problems.extend(unlisted_archives);
+    for source in &sources {
+        if !unlisted_archives.is_empty()
+            && let Some(claim) = source.read_claim()
+        {
+            unlisted_archives.retain(|archive| !archive.has_claim(&claim));
+        }
     }
+    problems.extend(unlisted_archives.iter().map(UnlistedArchive::describe_problem));
     problems.iter().for_each(|problem| eprintln!("skipped: {problem}"));
     let mut summary = Summary { problem_count: problems.len() as u64, ..Summary::default() };
     let result = arguments.connection.run_requests(Scope::Admin, async |client| {
@@ -157,6 +156,17 @@ impl Source {
         return Ok(vec![Self::Archive(cairn_archive::Location::parse(text, Path::new(""), None, None)?)]);
         #[cfg(not(feature = "archive"))]
         bail!("{text} is an archive, and this executable was built without the Cargo feature `archive`");
+    }
+
+    /// Returns `None` unless this is an archive with a readable claim.
+    fn read_claim(&self) -> Option<ArchiveClaim> {
+        #[cfg(feature = "archive")]
+        if let Self::Archive(location) = self {
+            let bucket = cairn_archive::Bucket::open(location.clone()).ok()?;
+            let (owner, id) = cairn_archive::read_claim_identity(&bucket).ok()??;
+            return Some(ArchiveClaim { node: owner.node, id });
+        }
+        None
     }
 
     /// Adds the aliases that it finds in a data directory to `extracted`.

@@ -1,17 +1,65 @@
-//! Which data directories a path given to `cairn import` stands for.
+//! Which data directories a path given to `cairn import` stands for, and which archives belong to them.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use cairn_node::config::Config;
 use cairn_node::fleet::CONFIG_FILE;
-use cairn_store::Extraction;
+use cairn_store::{ArchiveBinding, Extraction};
 
 const BUNDLED_DATA_DIRECTORY: &str = "data";
+/// A station writes it into its data directory and its bundle when it connects to an archive.
+const BINDING_FILE: &str = "archive.json";
 
-/// Returns the archive location in the configuration of the bundle at `path`, if that has one.
-pub fn find_archive_location(path: &Path) -> Option<String> {
-    Some(Config::load(&path.join(CONFIG_FILE)).ok()?.archive?.location)
+/// The archive of a station whose index does not show which payloads are only there.
+pub struct UnlistedArchive {
+    directory: PathBuf,
+    location: Option<String>,
+    claim_id: Option<String>,
+}
+
+impl UnlistedArchive {
+    /// `directory` is one of the data directories of `path`. Returns `None` if nothing shows that it has had an archive.
+    pub fn find(path: &Path, directory: &Path) -> Result<Option<Self>> {
+        if Extraction::new(directory).lists_packed_payloads()? {
+            return Ok(None);
+        }
+        let bundle = if directory.ends_with(BUNDLED_DATA_DIRECTORY) { directory.parent() } else { None };
+        let (mut has_archive, mut location) = (false, None);
+        for candidate in [directory, path].into_iter().chain(bundle) {
+            let content = std::fs::read(candidate.join(BINDING_FILE));
+            has_archive |= !content.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound);
+            if let Ok(ArchiveBinding { location, claim_id }) = serde_json::from_slice(&content.unwrap_or_default()) {
+                return Ok(Some(Self { directory: directory.into(), location: Some(location), claim_id }));
+            }
+            // Release 0.2.0 wrote no such file.
+            location = location.or_else(|| Some(Config::load(&candidate.join(CONFIG_FILE)).ok()?.archive?.location));
+        }
+        Ok((has_archive || location.is_some()).then(|| Self { directory: directory.into(), location, claim_id: None }))
+    }
+
+    /// Returns whether `claim`, that of an archive among the sources, shows that to be this one.
+    pub fn has_claim(&self, claim: &ArchiveClaim) -> bool {
+        match &self.claim_id {
+            Some(claim_id) => *claim_id == claim.id,
+            None => Extraction::new(&self.directory).read_node_name().as_ref() == Some(&claim.node),
+        }
+    }
+
+    pub fn describe_problem(&self) -> String {
+        let location = self.location.as_ref().map(|location| format!(", {location:?}")).unwrap_or_default();
+        format!(
+            "the index of {:?} does not show what is only in packs; also import the location in its [archive]{location}, \
+             with its cairn-archive.json",
+            self.directory
+        )
+    }
+}
+
+pub struct ArchiveClaim {
+    pub node: String,
+    pub id: String,
 }
 
 /// Returns `path` if it is a data directory. For a bundle, it returns both its own `data` and the directory that it

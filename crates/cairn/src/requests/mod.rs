@@ -10,6 +10,7 @@ pub mod get;
 pub mod import;
 mod import_sources;
 pub mod intent;
+mod payload_file;
 pub mod put;
 pub mod query;
 pub mod status;

@@ -1,6 +1,7 @@
 //! `cairn put`.
 
-use std::io::Read;
+use std::fs::File;
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -9,14 +10,15 @@ use cairn_model::observation::DEFAULT_MEDIA_TYPE;
 use cairn_node::config::Scope;
 use jiff::Timestamp;
 
-use crate::connection::{Connection, read_file};
+use super::payload_file::read_finished_file;
+use crate::connection::Connection;
 use crate::output::Output;
 use cairn_operator::areas::read_geojson;
 
 #[derive(clap::Args)]
 #[command(allow_negative_numbers = true)]
 pub struct Arguments {
-    /// The payload, or - for standard input
+    /// The payload, or - for standard input. A file that is still being written is refused
     file: PathBuf,
     /// The kind of observation, such as thaw_hole
     #[arg(long)]
@@ -61,11 +63,13 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     let Arguments { file, kind, lat, lon, radius_m, width_m, supersedes, importance, properties, media_type, .. } =
         arguments;
     let (payload, default_time) = if file.as_os_str() == "-" {
-        let mut payload = Vec::new();
-        std::io::stdin().read_to_end(&mut payload).context("cannot read standard input")?;
-        (payload, Timestamp::now())
+        let input = File::from(std::io::stdin().as_fd().try_clone_to_owned()?);
+        (read_finished_file(input).context("cannot put standard input")?.0, Timestamp::now())
     } else {
-        (read_file(&file)?, file.metadata()?.modified()?.try_into()?)
+        let input = File::open(&file).with_context(|| format!("cannot read {}", file.display()))?;
+        let (payload, modified_at) =
+            read_finished_file(input).with_context(|| format!("cannot put {}", file.display()))?;
+        (payload, modified_at.try_into()?)
     };
     let captured_at = arguments.captured_at.unwrap_or(default_time);
     let footprint =

@@ -1,6 +1,10 @@
 //! The request subcommands.
 
+use std::fs::File;
+use std::io::Write;
 use std::process::Command;
+use std::thread;
+use std::time::Duration;
 
 use cairn_node::config::Scope;
 use serde_json::{Value, json};
@@ -21,6 +25,31 @@ fn run_cairn(node: &TestNode, arguments: &str) -> Result<String, String> {
 
 fn run_for_json(node: &TestNode, arguments: &str) -> Value {
     serde_json::from_str(&run_cairn(node, &format!("{arguments} --json")).unwrap()).unwrap()
+}
+
+#[test]
+fn put_refuses_a_file_until_its_writer_has_finished() {
+    let node = TestNode::start_robot();
+    let (path, put) = (node.directory.path().join("scan.laz"), "put scan.laz --kind note --lat 68.02 --lon -149.95");
+    let mut paused_writer = File::create(&path).unwrap();
+    paused_writer.write_all(b"start").unwrap();
+    assert!(run_cairn(&node, put).unwrap_err().contains("open for writing"));
+    drop(paused_writer);
+
+    let append_byte = || File::options().append(true).open(&path).unwrap().write_all(b".").unwrap();
+    append_byte();
+    thread::scope(|scope| {
+        let put_thread = scope.spawn(|| run_cairn(&node, put));
+        while !put_thread.is_finished() {
+            append_byte();
+            thread::sleep(Duration::from_millis(20));
+        }
+        assert!(put_thread.join().unwrap().unwrap_err().contains("repeat the put"));
+    });
+    assert_eq!(run_for_json(&node, "status")["backlog"]["count"], 0);
+
+    let id = run_cairn(&node, put).unwrap();
+    assert_eq!(run_cairn(&node, &format!("get {id} -o -")).unwrap(), std::fs::read_to_string(&path).unwrap());
 }
 
 #[test]

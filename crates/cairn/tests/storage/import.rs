@@ -116,6 +116,20 @@ fn import_asks_for_the_archive_of_a_station_whose_index_is_lost() {
     }
     let (is_success, output) = run_import(&south, &north);
     assert!(!is_success && output.contains("also import the location"), "{output}");
+    // Neither a path without the bundle nor another archive hides that.
+    let (disk, other_archive) = (directory.path().join("disk"), tempfile::tempdir().unwrap());
+    fs::rename(south.join("data"), &disk).unwrap();
+    let other_archive = copy_bundle(RELEASE, "south", other_archive.path()).join("archive");
+    let mut claim: serde_json::Value =
+        serde_json::from_slice(&fs::read(other_archive.join("cairn-archive.json")).unwrap()).unwrap();
+    claim["id"] = "other".into();
+    fs::write(other_archive.join("cairn-archive.json"), claim.to_string()).unwrap();
+    for other_sources in [&[][..], &[other_archive.to_str().unwrap()]] {
+        let options = [other_sources, &["--url", &north.url, "--token", &north.token]].concat();
+        let (is_success, output) = run_on_bundle("import", &disk, &options);
+        assert!(!is_success && output.contains("also import the location"), "{output}");
+    }
+    fs::rename(&disk, south.join("data")).unwrap();
     let archive = south.join("archive");
     let options = [archive.to_str().unwrap(), "--url", &north.url, "--token", &north.token];
     let (is_success, output) = run_on_bundle("import", &south, &options);
