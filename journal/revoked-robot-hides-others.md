@@ -17,16 +17,16 @@ capture times before the theft. After `fleet revoke --cutoff` with the time of t
 - The store applies an unconfirmed correction, or its mark, only to an observation of the same robot. Queries, watches, listings, STAC, exports and the planner's superseded scans all read through that function.
 - The ranking finds the best scans without the unconfirmed ones, and then those of each revoked robot against that result. So a revoked robot hides neither the others' scans nor those of another revoked robot, and its own history stays redundant.
 - Unconfirmed entries come last under a limit, and count in neither `covered_share` nor `estimated_recall`. A false scan on board would otherwise pass the check while the genuine one is still missing.
-- The planner gives an unconfirmed scan the lowest level. Leaving it out of the index would stop its delivery to ground that nothing else covers. Leaving it out of a robot's holdings alone would send every redundant one, again after each eviction.
+- The planner gives an unconfirmed item the lowest level. At first that was only for scans, but a false hazard or correction also keeps the payloads of the hazards under it from being prefetched. Leaving it out of the index would stop its delivery to ground that nothing else covers. Leaving it out of a robot's holdings alone would send every redundant one, again after each eviction.
 - The digest that claims depend on covers the unconfirmed robots, so a node that still applies the false corrections, as release 0.4.0 does, gets no new claim from one that does not.
 
-No node ever dropped a hazard's header because of a correction, so hazards return with the manifest. Scans return with the next passes.
+No node ever dropped a hazard's header because of a correction, so hazards are listed again with the manifest. Scans and payloads return with the next passes.
 
 **Confirmations** are in the manifest's page of settings, where 0.4.0 ignores them. In the list of retractions, 0.4.0 would have read one as an empty period, or as the undoing of a retraction of the same id.
 A confirmation of a whole robot names the number of its revocation. Comparing change numbers instead would let one copy of the directory confirm a theft that only another copy knew of.
 
 **What remains.** A thief's corrections still apply to that robot's own earlier observations. Voiding those would bring back everything that the robot had rightly corrected, so the operator retracts them.
-An unconfirmed scan on board ties with other scans that are over 10.6 half-lives old, which have the lowest level too, and so delays them until its eviction. A station with over 50,000 candidates prefetches neither.
+An unconfirmed item on board ties with others that are over 10.6 half-lives old, which have the lowest level too, and so delays them until its eviction. A station with over 50,000 candidates prefetches neither, so an unconfirmed hazard then stays pending unless an intent names it.
 
 **Tests.** `tests/cases/revoked_robot_hides_others.py`, on real processes, and the tests with `unconfirmed` or `confirmations` in their names.
 

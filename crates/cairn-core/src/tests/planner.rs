@@ -118,7 +118,7 @@ fn forecast_excludes_held_and_beaten_items_across_tiles() {
 }
 
 #[test]
-fn an_unconfirmed_scan_displaces_no_other_and_goes_only_where_none_covers_the_ground() {
+fn an_unconfirmed_item_displaces_no_other_and_goes_only_where_none_covers_the_ground() {
     let mut scans = vec![(0.0, 100.0, 0.1, 500), (0.0, 100.0, 1.0, 100), (2000.0, 100.0, 1.0, 100)];
     // Enough to prune the tile.
     scans.extend([scans[1]; 200]);
@@ -129,8 +129,13 @@ fn an_unconfirmed_scan_displaces_no_other_and_goes_only_where_none_covers_the_gr
     let mut fleet = Fleet::clone(&create_fleet());
     let (node, confirmed_id_prefixes) = (items[0].alias.stream.source(), [1].into());
     fleet.retractions.unconfirmed_sources.push(UnconfirmedSource { node, contested_name: None, confirmed_id_prefixes });
-    for held in [&[][..], &[1]] {
-        assert_eq!(select_in_fleet(fleet.clone().into(), &items, held, u64::MAX), [0, 2], "held {held:?}");
+    for (is_distinct, held) in [(false, &[][..]), (false, &[1]), (true, &[]), (true, &[1])] {
+        fleet.model.kinds[0].is_distinct = is_distinct;
+        assert_eq!(
+            select_in_fleet(fleet.clone().into(), &items, held, u64::MAX),
+            [0, 2],
+            "is_distinct {is_distinct}, held {held:?}"
+        );
     }
 }
 

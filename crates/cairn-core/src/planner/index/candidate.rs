@@ -24,8 +24,8 @@ const SPANS_TILES: u64 = 1 << 63;
 const SEQUENCE_BITS: u32 = SEQUENCE_LIMIT.ilog2();
 const IS_CORRECTION: u8 = 0x80;
 const IS_PATCH: u8 = 0x40;
-/// The key of a revoked robot's unconfirmed scan. It has the lowest level, so the scan goes only where no other covers a
-/// cell, displaces none, and is evicted first.
+/// The key of a revoked robot's unconfirmed item. It has the lowest level, so the item is sent last, makes no other
+/// redundant, and is evicted first.
 const UNCONFIRMED_KEY: i32 = i32::MIN;
 
 /// The members of a [`Fleet`] from which a candidate is derived.
@@ -79,13 +79,12 @@ impl Candidate {
         let inline_offsets = if offsets.len() <= INLINE_CELL_COUNT { &offsets[..] } else { &[] };
         let cells = inline_offsets.iter().rfold(0, |cells, offset| cells << OFFSET_BITS | u64::from(offset + 1));
         let flags = if item.is_correction { IS_CORRECTION } else { 0 } | item.patch_id.map_or(0, |_| IS_PATCH);
-        let is_unconfirmed_scan =
-            !kind.is_distinct && scoring.retractions.is_unconfirmed(item.id_prefix, item.alias.stream);
+        let is_unconfirmed = scoring.retractions.is_unconfirmed(item.id_prefix, item.alias.stream);
         debug_assert!(item.alias.sequence < SEQUENCE_LIMIT, "alias {} exceeds {SEQUENCE_LIMIT}", item.alias);
         Self {
             stream: item.alias.stream,
             sequence_and_kind: item.alias.sequence | u32::from(kind_index | flags) << SEQUENCE_BITS,
-            key: if is_unconfirmed_scan {
+            key: if is_unconfirmed {
                 UNCONFIRMED_KEY
             } else {
                 compute_key(scoring.created_at, kind, item.importance, ranked_at)
