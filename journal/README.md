@@ -31,6 +31,8 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [A station with 10 million observations](large-archive.md)
 - [Packs in an object store](object-storage.md)
 - [When a pack may be trusted](pack-verification.md)
+- [The page cache is no evidence of what the disk holds](page-cache-evidence.md)
+- [The operator confirms an archive's directory](archive-confirmation.md)
 
 ## Answers and the API
 
@@ -245,6 +247,8 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [Import succeeded without a damaged manifest](import-ignores-damaged-manifest.md)
 - [An import took a diverged manifest for an older one](import-ignores-diverged-manifest.md)
 - [Without an index, an import did not ask for a station's archive](import-omits-packs-without-index.md)
+- [A bucket's listing ended early, timed out, or failed for one key](listing-ends-early.md)
+- [`cairn put` stored the start of a growing file](put-stores-unfinished-file.md)
 - [An import failed for a record that its source had replaced](import-reports-replaced-record.md)
 - [An import trusted the index of an interrupted copy](import-trusts-interrupted-copy.md)
 - [An import trusted an outdated index over zeroed segments](import-trusts-outdated-index.md)
@@ -289,7 +293,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A robot that could not write kept its claim after an undone retraction](marks-outlive-undone-retraction.md)
 - [Measuring release 0.4.0, and its open failures](measurements-0.4.0.md)
 - [A station that lost a segment file raised no alert](missing-segment-raises-no-alert.md)
-- [A mount hid the packs of a stopped station](mount-hides-packs-of-stopped-station.md)
+- [A mount hid the packs of a stopped station](mount-hides-packs-of-stopped-station.md). Superseded by [archive-confirmation](archive-confirmation.md).
 - [A named payload waits on a satellite that is full of relays (open)](named-payload-waits-behind-relays.md)
 - [A small satellite never took a large upload](needed-copies-stop-uploads.md)
 - [A satellite kept its space for relayed copies, and refused last copies](needed-share-refuses-last-copies.md)
