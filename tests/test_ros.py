@@ -18,8 +18,8 @@ import pytest
 import shapely
 from cairn_client import Client
 from cairn_client.models import Header
+from cairn_client.terrain.frame import MapFrame
 from cairn_ros.keepout import MAX_CELL_COUNT, compute_extent, draw_mask
-from cairn_ros.map_frame import MapFrame
 from pyproj import Geod
 from shapely.geometry import LineString, Point
 

@@ -11,6 +11,7 @@ from collections.abc import Callable
 import numpy as np
 import rclpy
 from cairn_client import Client
+from cairn_client.terrain.frame import MapFrame
 from diagnostic_msgs.msg import DiagnosticArray, DiagnosticStatus, KeyValue
 from nav_msgs.msg import Odometry, Path
 from pydantic import ValidationError
@@ -23,7 +24,6 @@ from sensor_msgs.msg import NavSatFix
 
 from .fixes import FixHistory
 from .georeference import Georeferencer
-from .map_frame import MapFrame
 from .mask_builder import MaskBuilder
 from .mask_client import MaskClient
 from .path_intent import PathIntent

@@ -7,13 +7,15 @@ from typing import Any
 import numpy as np
 from cairn_client import CairnError, Client, Route, TransportError
 from cairn_client.models import Answer, RankedHeader
+from cairn_client.terrain.frame import MapFrame
+from cairn_client.terrain.grid import Extent, find_cells
+from cairn_client.terrain.hazards import select_hazards
 from numpy.typing import NDArray
 from shapely.geometry import GeometryCollection, LineString, Point
 from shapely.geometry.base import BaseGeometry
 
 from .fixes import Fix
-from .keepout import KEEPOUT_COST, Extent, compute_extent, draw_mask, find_cells
-from .map_frame import MapFrame
+from .keepout import KEEPOUT_COST, compute_extent, draw_mask
 from .path_intent import DeclaredPath, PathIntent
 from .settings import Settings
 from .track import Track
@@ -164,13 +166,9 @@ class MaskPainter:
             min_covered_share=settings.min_covered_share,
             min_estimated_recall=settings.min_estimated_recall,
         )
-        hazards = [header for header in answer.current_observations if self._is_hazard(header)]
+        hazards = select_hazards(answer, settings.hazard_kinds)
         failures = [shortfall.detail for shortfall in result.shortfalls]
         return GroundCheck(failures, describe_answer(answer), hazards, has_all_hazards=not answer.truncated)
-
-    def _is_hazard(self, header: RankedHeader) -> bool:
-        is_withdrawal = bool(header.supersedes) and header.properties.get("withdrawn") is True
-        return header.kind in self._settings.hazard_kinds and not is_withdrawal
 
     def _draw_hazards(self, extent: Extent) -> NDArray[np.int8]:
         key = (extent, set(self._hazards))

@@ -11,12 +11,12 @@ import threading
 import time
 
 import numpy as np
+from cairn_client.terrain.grid import Extent
 from nav_msgs.msg import OccupancyGrid
 from numpy.typing import NDArray
 from rclpy.node import Node
 from rclpy.serialization import serialize_message
 
-from .keepout import Extent
 from .mask_protocol import (
     ACCEPTED_REPLY,
     BUSY_REPLY,

@@ -7,9 +7,9 @@ from itertools import accumulate, pairwise
 from math import dist
 
 from cairn_client import Client, NotFoundError, Route
+from cairn_client.terrain.frame import MAX_EDGE_M, MapFrame, check_coordinates
 from shapely.geometry import LineString, MultiPoint
 
-from .map_frame import MAX_EDGE_M, MapFrame, check_coordinates
 from .settings import Settings
 
 # The intent's times are estimates, so it is renewed this often even if the path stays in its corridor.

@@ -11,6 +11,7 @@ from datetime import datetime, timezone
 from typing import Any
 
 from cairn_client import ApiError, Client, TransportError
+from cairn_client.terrain.frame import MapFrame, check_coordinates
 from geometry_msgs.msg import PointStamped, PolygonStamped
 from rclpy.node import Node, SubscriptionEventCallbacks
 from rclpy.qos import HistoryPolicy, QoSProfile, ReliabilityPolicy
@@ -20,7 +21,6 @@ from shapely.geometry import Point, Polygon
 
 from .fixes import FixHistory, get_stamp_s
 from .georeference import MAX_POSE_OFFSET_S, Georeferencer
-from .map_frame import MapFrame, check_coordinates
 from .pauses import PauseTracker
 from .settings import ObservationTopic
 

@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from typing import Any
 
+from cairn_client.terrain.hazards import DEFAULT_HAZARD_KINDS, DEFAULT_HAZARD_MARGIN_M
 from pydantic import BaseModel, ConfigDict, Field
 
 
@@ -36,8 +37,8 @@ class Settings(_Parameters):
     min_covered_share: dict[str, float] = {}
     min_estimated_recall: float | None = Field(default=None, ge=0, le=1)
 
-    hazard_kinds: list[str] = Field(default=["thaw_hole"], min_length=1)
-    hazard_margin_m: float = Field(default=2, ge=0)
+    hazard_kinds: list[str] = Field(default=list(DEFAULT_HAZARD_KINDS), min_length=1)
+    hazard_margin_m: float = Field(default=DEFAULT_HAZARD_MARGIN_M, ge=0)
     mask_margin_m: float = Field(default=200, gt=0, le=10_000)
     resolution_m: float = Field(default=0.5, gt=0)
     unverified_cost: int = Field(default=100, ge=1, le=100)

@@ -6,12 +6,12 @@ from collections import deque
 from dataclasses import dataclass
 
 import numpy as np
+from cairn_client.terrain.frame import MapFrame
+from cairn_client.terrain.grid import Extent, find_cells
 from numpy.typing import NDArray
 from shapely.geometry import LineString, Point
 
 from .fixes import MAX_FIX_COUNT, Fix
-from .keepout import Extent, find_cells
-from .map_frame import MapFrame
 
 # Consecutive fixes that are farther apart than the track's width are joined only within both of these limits.
 MAX_STEP_M = 10

@@ -16,7 +16,7 @@ use cairn_model::grid::Resolution;
 use cairn_node::fleet::{FleetSettings, initialize_data_directory};
 use cairn_operator::Operator;
 use cairn_operator::areas::read_areas_named_by;
-use cairn_operator::kinds::read_value_model;
+use cairn_operator::kinds::read_fleet_value_model;
 use cairn_operator::options::parse_within;
 use jiff::Timestamp;
 
@@ -99,7 +99,7 @@ pub struct SettingsFiles {
 pub fn run_command(Arguments { directory: FleetDirectory { path }, command }: Arguments) -> Result<()> {
     match command {
         Command::Init { files, cell_resolution, cycle_s } => {
-            let model = read_value_model(files.kinds.as_deref(), Resolution::try_from(cell_resolution)?)?;
+            let model = read_fleet_value_model(files.kinds.as_deref(), Resolution::try_from(cell_resolution)?)?;
             let areas = files.read_areas(model.resolution)?.unwrap_or_default();
             let summary = format!("{} kinds and {} areas", model.kinds.len(), areas.len());
             let created_at = Timestamp::now().as_millisecond();

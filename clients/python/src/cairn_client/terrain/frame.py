@@ -6,13 +6,14 @@ from itertools import pairwise
 from typing import Any
 
 import numpy as np
-from cairn_client.models import Header
 from numpy.typing import NDArray
-from pyproj import Proj
+from pyproj import CRS, Proj
 from shapely import affinity, get_coordinates, get_rings, transform
 from shapely.errors import ShapelyError
 from shapely.geometry import LineString, Point, Polygon, mapping, shape
 from shapely.geometry.base import BaseGeometry
+
+from ..models import Header
 
 # Cairn's edges are straight in degrees, and so curved in the map frame. Pieces this short deviate by under 1 cm.
 MAX_EDGE_DEGREES = 0.002
@@ -49,9 +50,13 @@ def convert_lines(geometry: BaseGeometry, convert: Callable[[Points], Points]) -
 class MapFrame:
     """A plane around a datum. Its x axis points `yaw_rad` counterclockwise from east."""
 
-    def __init__(self, datum_lat: float, datum_lon: float, yaw_rad: float) -> None:
+    def __init__(self, datum_lat: float, datum_lon: float, yaw_rad: float = 0) -> None:
         self._projection = Proj(proj="aeqd", lat_0=datum_lat, lon_0=datum_lon, ellps="WGS84")
-        self._yaw_rad = yaw_rad
+        self.datum_lat, self.datum_lon, self.yaw_rad = datum_lat, datum_lon, yaw_rad
+
+    def get_crs(self) -> CRS:
+        """Return the system that has the frame's origin, and whose x axis points east."""
+        return self._projection.crs
 
     def project_geometry(self, geometry: BaseGeometry) -> BaseGeometry:
         """Convert a point, line or polygon in degrees to the map frame. An edge may cross the antimeridian."""
@@ -61,16 +66,19 @@ class MapFrame:
             lons, lats = split_edges(unwrapped, MAX_EDGE_DEGREES).T
             return np.column_stack(self._projection(lons, lats, errcheck=True))
 
-        return affinity.rotate(convert_lines(geometry, project_points), -self._yaw_rad, (0, 0), use_radians=True)
+        return affinity.rotate(convert_lines(geometry, project_points), -self.yaw_rad, (0, 0), use_radians=True)
+
+    def unproject_geometry(self, geometry: BaseGeometry) -> BaseGeometry:
+        """Convert each vertex from the map frame to degrees."""
+        rotated = affinity.rotate(geometry, self.yaw_rad, origin=(0, 0), use_radians=True)
+        return transform(
+            rotated, lambda points: np.column_stack(self._projection(points[:, 0], points[:, 1], inverse=True))
+        )
 
     def convert_to_geojson(self, geometry: BaseGeometry) -> dict[str, Any]:
         """The inverse of `project_geometry`. It adds vertices to edges longer than `MAX_EDGE_M`."""
         geometry = convert_lines(geometry, lambda points: split_edges(points, MAX_EDGE_M))
-        rotated = affinity.rotate(geometry, self._yaw_rad, origin=(0, 0), use_radians=True)
-        in_degrees = transform(
-            rotated, lambda points: np.column_stack(self._projection(points[:, 0], points[:, 1], inverse=True))
-        )
-        return dict(mapping(in_degrees))
+        return dict(mapping(self.unproject_geometry(geometry)))
 
     def project_footprint(self, header: Header) -> tuple[BaseGeometry, float]:
         """Return a point, line or polygon, and the distance in metres from it that the footprint includes.

@@ -1,0 +1,96 @@
+"""The payload of the kind `terrain_tile`: a small GeoTIFF of elevation and slope. docs/terrain.md specifies it."""
+
+import math
+import warnings
+from dataclasses import dataclass
+from functools import lru_cache
+
+import numpy as np
+from affine import Affine
+from numpy.typing import NDArray
+from pyproj import CRS, Transformer
+from pyproj.exceptions import ProjError
+from rasterio.errors import NotGeoreferencedWarning, RasterioError
+from rasterio.io import MemoryFile
+
+TILE_KIND = "terrain_tile"
+TILE_MEDIA_TYPE = "image/tiff; application=geotiff"
+MAX_SIDE_CELL_COUNT = 512
+MAX_CELL_M = 10
+NODATA = -32768
+ELEVATION_STEP_M = 0.05
+SLOPE_STEP_DEG = 0.25
+ELEVATION_BAND, SLOPE_BAND = 1, 2
+
+Values = NDArray[np.floating]
+
+
+class TerrainError(ValueError):
+    """The input has no usable terrain. The message names the cause."""
+
+
+@dataclass(frozen=True)
+class Raster:
+    values: Values
+    """By row and column; NaN where unknown."""
+    transform: Affine
+    """From column and row, at the cells' corners, to `crs_wkt`."""
+    crs_wkt: str
+
+
+@lru_cache(maxsize=32)
+def get_transformer(source_wkt: str, target_wkt: str) -> Transformer:
+    return Transformer.from_crs(CRS(source_wkt).to_2d(), target_wkt, always_xy=True)
+
+
+def fit_transform(transform: Affine, source_wkt: str, target_wkt: str, column: float, row: float) -> Affine:
+    """Return the affine map from columns and rows to `target_wkt` that is exact around (`column`, `row`).
+
+    Over a tile of 256 m, it is within a centimetre of the true map.
+    """
+    xs, ys = transform @ (column + np.array([0, 1, 0]), row + np.array([0, 0, 1]))
+    (x, x_right, x_down), (y, y_right, y_down) = get_transformer(source_wkt, target_wkt).transform(
+        xs, ys, errcheck=True
+    )
+    return Affine(x_right - x, x_down - x, x, y_right - y, y_down - y, y) @ Affine.translation(-column, -row)
+
+
+def measure_cell_m(transform: Affine) -> tuple[float, float]:
+    """Return a cell's width and height, for a `transform` to metres."""
+    return math.hypot(transform.a, transform.d), math.hypot(transform.b, transform.e)
+
+
+def encode_tile(elevation: Raster, slopes_deg: Values) -> bytes:
+    """Slopes are rounded up, so that no cell looks more passable than it is."""
+    offset_m = float(round(np.nanmedian(elevation.values)))
+    heights = np.rint((elevation.values - offset_m) / ELEVATION_STEP_M)
+    heights[np.abs(heights) >= -NODATA] = np.nan
+    bands = np.nan_to_num([heights, np.ceil(slopes_deg / SLOPE_STEP_DEG)], nan=NODATA).astype(np.int16)
+    _, row_count, column_count = bands.shape
+    layout = {"compress": "deflate", "zlevel": 9, "predictor": 2, "interleave": "band", "blockysize": row_count}
+    with MemoryFile() as file:
+        with file.open(
+            "GTiff", column_count, row_count, 2, elevation.crs_wkt, elevation.transform, "int16", NODATA, **layout
+        ) as dataset:
+            dataset.scales, dataset.offsets = (ELEVATION_STEP_M, SLOPE_STEP_DEG), (offset_m, 0)
+            dataset.descriptions = ("elevation_m", "slope_deg")
+            dataset.write(bands)
+        return bytes(file.read())
+
+
+def decode_band(payload: bytes, band: int) -> Raster:
+    """Return `ELEVATION_BAND` or `SLOPE_BAND`. Raises `TerrainError` if `payload` is not a tile."""
+    try:
+        # Any robot can have written the payload, and GDAL's other formats can name files and URLs.
+        with warnings.catch_warnings(), MemoryFile(payload) as file:
+            warnings.simplefilter("ignore", NotGeoreferencedWarning)
+            with file.open(driver="GTiff") as dataset:
+                if dataset.dtypes != ("int16", "int16") or dataset.crs is None:
+                    raise TerrainError("it does not have two bands of int16 and a coordinate system")
+                if (side_count := max(*dataset.shape, *dataset.block_shapes[0])) > MAX_SIDE_CELL_COUNT:
+                    raise TerrainError(f"it has {side_count} cells on a side, above {MAX_SIDE_CELL_COUNT}")
+                steps = dataset.read(band)
+                values = steps * np.float32(dataset.scales[band - 1]) + np.float32(dataset.offsets[band - 1])
+                return Raster(np.where(steps == NODATA, np.nan, values), dataset.transform, dataset.crs.to_wkt())
+    except (RasterioError, ProjError) as error:
+        raise TerrainError(f"it is not a readable GeoTIFF: {error}") from error

@@ -1,0 +1,49 @@
+"""Synthetic terrain, and a fleet of real processes that has the kind `terrain_tile`."""
+
+import json
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+import rasterio
+from affine import Affine
+from numpy.typing import NDArray
+
+from support import Endpoint, start_cairn, write_scenario
+
+UTM_6N = "EPSG:32606"
+# The north-west corner of the terrain, in the area "alder".
+ORIGIN = Affine(1, 0, 377_600, 0, -1, 7_602_000)
+
+
+def create_heights(row_count: int, column_count: int, seed: int = 1) -> NDArray[np.float64]:
+    """Return a gentle slope with sinuous troughs that are 0.4 m deep and about 4 m wide, and 1 cm of noise."""
+    rows, columns = np.indices((row_count, column_count))
+    distances = ((columns + 6 * np.sin(rows / 17)) % 70 - 35, (rows + 6 * np.sin(columns / 23)) % 90 - 45)
+    depths = np.maximum(*(np.exp(-((distance / 2) ** 2)) for distance in distances))
+    return 300 + 0.01 * columns - 0.4 * depths + np.random.default_rng(seed).normal(0, 0.01, rows.shape)
+
+
+def compute_slopes_deg(heights: NDArray[np.float64]) -> NDArray[np.float64]:
+    return np.degrees(np.arctan(np.hypot(*np.gradient(heights))))
+
+
+def write_raster(path: Path, heights: NDArray[np.float64], transform: Affine = ORIGIN, crs: str = UTM_6N) -> Path:
+    with rasterio.open(path, "w", "GTiff", *heights.shape[::-1], 1, crs, transform, "float32", np.nan) as dataset:
+        dataset.write(heights, 1)
+    return path
+
+
+@contextmanager
+def start_terrain_fleet(directory: Path) -> Iterator[dict[str, Endpoint]]:
+    """Yield the endpoints of the fleet of `write_scenario`, with both kinds of terrain."""
+    (scenario := directory / "scenario").mkdir()
+    write_scenario(scenario)
+    with (scenario / "scenario.toml").open("a") as file:
+        for kind in ("terrain_scan", "terrain_tile"):
+            file.write(f"[kinds.{kind}]\nweight = 1.0\nhalf_life_s = 259200\ndistinct = false\n")
+    with start_cairn("cluster", "up", scenario, "--state-directory", directory / "state") as lines:
+        assert "nodes are ready" in next(lines, "")
+        entries = json.loads((directory / "state/endpoints.json").read_text())
+        yield {name: Endpoint(entry["url"], entry["token"]) for name, entry in entries.items()}
