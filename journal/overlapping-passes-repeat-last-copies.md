@@ -1,4 +1,4 @@
-# Overlapping passes carry the same last copies while others wait (open)
+# Overlapping passes carry the same last copies while others wait
 
 Found by a developer, a model, by [classifying simulated losses](robots-waste-last-route.md): scenario 9401772 at run seed 2.
 
@@ -10,6 +10,12 @@ A later pass does rank second copies lower.
 **Attempt.** `poll_transfers` gave up the grant for such a copy, and queued it again behind the other last copies and ahead of first uploads. That passed the test below.
 At run seeds 1 to 6 the scenario lost 13 observations in place of 15, with one run worse and two better.
 But it also delayed a copy by a round trip when no other waited, which broke `station_that_holds_an_upload_under_a_void_receipt_does_not_keep_it_from_other_links`. It was not kept.
-Deferring a copy only while another last copy is queued is untried.
 
-**Test.** `overlapping_pass_sends_second_copies_after_the_other_last_copies_and_before_first_uploads`, in `cairn-core/src/tests/eviction/last_copies/uploads.rs`, is expected to fail.
+**Fix.** Before a link sends, `durability/second_copies.rs` ranks each granted last copy that another carrier has, or is being sent, behind the other last copies and ahead of first uploads.
+The copy gives up its grant only while a higher transfer still needs one, so a lone copy loses no round trip. It regains its rank if that carrier's link closes without an acknowledgement.
+A satellite that is linked to two stations made the same mistake, and uses the same rule.
+
+**A wrong first version** counted the link's own lease as another carrier. The acknowledgement of a split copy's rest starts that lease, so the link then postponed the ranges that would have made its copy whole.
+Regression 141123 lost such an observation avoidably at 2 of 8 run seeds, and at none after the correction.
+
+**Tests.** In `cairn-core/src/tests/eviction/last_copies/uploads.rs`.

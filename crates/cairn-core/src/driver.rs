@@ -337,9 +337,16 @@ pub enum Action {
 pub enum RequestError {
     #[error(
         "size_bytes {size_bytes} does not fit: custody holds {custody_bytes} of capacity_bytes {capacity_bytes}, \
-         and puts in progress hold {incomplete_bytes}"
+         and puts in progress hold {incomplete_bytes}{}",
+        if *has_copies_at_risk { "; after a station's loss, custody includes possible last copies until two stations hold them again" } else { "" }
     )]
-    StorageFull { size_bytes: u32, custody_bytes: u64, capacity_bytes: u64, incomplete_bytes: u64 },
+    StorageFull {
+        size_bytes: u32,
+        custody_bytes: u64,
+        capacity_bytes: u64,
+        incomplete_bytes: u64,
+        has_copies_at_risk: bool,
+    },
     #[error("the change could not be synced to disk")]
     SyncFailed,
     #[error("intent {0:?} does not exist")]

@@ -8,6 +8,7 @@ use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::fleet::NodeId;
 use cairn_model::record::{RecordKey, RecordKind};
+use cairn_model::station_losses::STATION_LOSSES_KEY;
 use rustc_hash::FxHashSet;
 
 use crate::driver::RequestId;
@@ -45,7 +46,7 @@ pub enum EntryKey {
     Archive,
     /// The payloads of one stream that a station knows to exist, and lacks.
     Missing(StreamId),
-    /// When a robot or satellite heard of each station's last loss.
+    /// See [`cairn_model::station_losses`].
     StationLosses,
     /// The incarnations records that conflict with the highest versions.
     Conflicts,
@@ -76,7 +77,7 @@ impl EntryKey {
             Self::WithdrawnRegions => b"W".to_vec(),
             Self::Archive => b"a".to_vec(),
             Self::Missing(stream) => [&b"M"[..], &stream.0.to_be_bytes()].concat(),
-            Self::StationLosses => b"w".to_vec(),
+            Self::StationLosses => STATION_LOSSES_KEY.to_vec(),
             Self::Conflicts => b"C".to_vec(),
             Self::RelayOffers => b"O".to_vec(),
         }

@@ -259,6 +259,9 @@ pub trait RoleHandler: Send {
         false
     }
 
+    /// Called before the link to `peer` sends. See [`crate::durability::second_copies`].
+    fn rerank_grants(&self, _services: &mut Services, _peer: NodeId) {}
+
     /// Returns the value that `item` adds, weighted by the demand that this node knows of.
     fn compute_expected_gain(&self, services: &Services, item: &Item) -> f32 {
         services.collect_fleet_demand().compute_item_gain(&services.context, services.inventory.index(), item)

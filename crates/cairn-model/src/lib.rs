@@ -32,6 +32,7 @@ pub mod record_body;
 pub mod route;
 pub mod sequence_set;
 pub mod shape;
+pub mod station_losses;
 pub mod storage;
 pub mod transfer;
 pub mod value;

@@ -6,6 +6,8 @@
 use std::io;
 use std::path::Path;
 
+use cairn_model::fleet::Role;
+use cairn_model::station_losses::{STATION_LOSSES_KEY, StoredLosses};
 use rusqlite::Connection;
 
 use crate::config::StoreConfig;
@@ -16,7 +18,7 @@ use crate::index::INDEX_FILE;
 use crate::index::file::IndexFile;
 use crate::index::migrations::{migrate_schema, needs_only_small_migrations, needs_upgrade};
 use crate::index::page_checksum::PAGE_BYTES;
-use crate::index::read::read_alias_set;
+use crate::index::read::{read_alias_set, read_entry};
 use crate::index::row::visit_rows;
 use crate::record::{Location, Records};
 use crate::recovery::{Salvage, finish_rebuild};
@@ -52,15 +54,27 @@ pub fn estimate_required_bytes(connection: &Connection, config: &StoreConfig) ->
     Ok(max_bytes.min(3 * PAGE_BYTES as u64 * u64::from(block_count) + NEW_TABLE_BYTES))
 }
 
-/// Returns the whole payloads in the cache class: other nodes' observations first, and then oldest first.
+/// Returns the whole payloads in the cache class that cannot be at risk: other nodes' observations first, and then oldest
+/// first. There are none while the manifest has a station's revocation that the node has yet to compare with its copies.
 pub fn list_evictable_records(connection: &Connection, config: &StoreConfig) -> Result<Vec<Location>> {
     let mut locations = Vec::new();
-    if !config.get_profile().is_archive {
-        let custody = read_alias_set(connection, "custody")?;
-        visit_rows(connection, "WHERE chunks IS NULL ORDER BY arrival", [], |row| locations.push(row.location))?;
-        locations.retain(|location| !custody.contains(location.alias));
-        locations.sort_by_key(|location| location.alias.stream.source() == config.node);
+    if config.get_profile().is_archive {
+        return Ok(locations);
     }
+    let losses: StoredLosses = read_entry(connection, STATION_LOSSES_KEY)?;
+    let mut revoked = (0..).zip(&config.fleet.nodes).filter(|(_, it)| it.role == Role::Station && it.is_revoked);
+    if let Some((_, station)) = revoked.find(|(index, _)| !losses.revoked.contains(index)) {
+        tracing::warn!(
+            station = station.name,
+            "no cache can be freed for a start: it may hold the last copies of a revoked station's data"
+        );
+        return Ok(locations);
+    }
+    let mut kept = read_alias_set(connection, "custody")?;
+    kept.insert_all(&losses.at_risk.to_set().map_err(StoreError::from_index_damage)?);
+    visit_rows(connection, "WHERE chunks IS NULL ORDER BY arrival", [], |row| locations.push(row.location))?;
+    locations.retain(|location| !kept.contains(location.alias));
+    locations.sort_by_key(|location| location.alias.stream.source() == config.node);
     Ok(locations)
 }
 

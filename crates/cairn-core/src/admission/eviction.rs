@@ -48,8 +48,6 @@ pub enum Tier {
     Relayed,
     /// A query has just listed it.
     Pinned,
-    /// A station has lost data, and this may be the last copy. Its origin may have deleted it.
-    Endangered,
 }
 
 #[derive(Clone, Copy)]
@@ -297,7 +295,7 @@ impl Eviction {
             victim.tier = tier;
             match self.is_pinned(victim.alias, now) {
                 true if overrides_pins => victim.score = f32::MAX,
-                true => victim.tier = tier.max(Tier::Pinned),
+                true => victim.tier = Tier::Pinned,
                 false => {}
             }
             let is_needed = (Tier::Unreplicated..=Tier::Relayed).contains(&victim.tier);

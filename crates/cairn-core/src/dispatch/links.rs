@@ -380,6 +380,7 @@ pub fn poll_transfers(
     unsent_bytes: u64,
     transfers: &mut Vec<Transfer>,
 ) {
+    role.rerank_grants(services, peer);
     let Services { context, inventory, links, .. } = services;
     let Some((link, other_links)) = links.split_mut(peer) else { return };
     // The simultaneous links of a robot draw on one backlog, in which a last copy needs two carriers.

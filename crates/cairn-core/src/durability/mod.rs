@@ -3,7 +3,7 @@
 //! A *receipt* lists everything of one stream that a station has verified and synced. [`cairn_model::claim`] defines
 //! when one is valid. An observation is *saved* while two stations have valid receipts for it.
 //!
-//! Every node has a [`ledger`]. Robots and satellites also have [`last_copies`] and its [`loss_watch`], and stations an [`archive`], which owns
+//! Every node has a [`ledger`]. Robots and satellites also have [`last_copies`] and its [`loss_tracker`], and stations an [`archive`], which owns
 //! the other modules here.
 
 pub mod archive;
@@ -13,7 +13,8 @@ pub mod incarnations;
 pub mod issuer;
 pub mod last_copies;
 pub mod ledger;
-pub mod loss_watch;
+pub mod loss_tracker;
 mod missing;
 mod restoration;
 pub mod retirement;
+pub mod second_copies;

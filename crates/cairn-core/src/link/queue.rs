@@ -277,6 +277,30 @@ impl SendQueue {
         }
     }
 
+    /// Gives each granted transfer the result of `compute_priority`. One that falls below a transfer without a grant gives
+    /// up its own, whose space the receiver may need for that. The others keep theirs, which saves a round trip.
+    pub fn rerank_grants(&mut self, now: Timestamp, compute_priority: impl Fn(&Transfer) -> Priority) {
+        if self.granted.iter().all(|Ranked { transfer, .. }| compute_priority(transfer) == transfer.priority) {
+            return;
+        }
+        self.full_window = None;
+        let offered = self.offered.iter().filter_map(|offer| offer.batch.first());
+        let highest_ungranted = offered.chain(self.waiting.peek()).map(|ranked| ranked.transfer.priority).max();
+        for mut ranked in std::mem::take(&mut self.granted) {
+            let priority = compute_priority(&ranked.transfer);
+            let previous = std::mem::replace(&mut ranked.transfer.priority, priority);
+            if priority != previous {
+                ranked.transfer.ranked_at = now;
+            }
+            if priority < previous && highest_ungranted.is_some_and(|highest| highest > priority) {
+                self.cancel_grant(ranked.transfer.item.alias);
+                self.push(ranked.transfer);
+            } else {
+                self.granted.push(ranked);
+            }
+        }
+    }
+
     /// Moves the waiting transfers of the requested class that score at most `price` to the spare class.
     pub fn demote_requested(&mut self, price: f32, now: Timestamp) {
         let mut requested = Vec::new();

@@ -201,6 +201,11 @@ impl LinkScheduler {
         self.queue.rerank(now, compute_priority);
     }
 
+    /// See [`SendQueue::rerank_grants`].
+    pub fn rerank_grants(&mut self, now: Timestamp, compute_priority: impl Fn(&Transfer) -> Priority) {
+        self.queue.rerank_grants(now, compute_priority);
+    }
+
     /// Withdraws the unoffered transfers for which `is_withdrawn` holds.
     pub fn withdraw(&mut self, now: Timestamp, is_withdrawn: impl Fn(&Transfer) -> bool) {
         self.rerank(now, |transfer| (!is_withdrawn(transfer)).then_some(transfer.priority));

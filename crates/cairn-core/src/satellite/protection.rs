@@ -64,17 +64,6 @@ fn get_station_free_bytes(context: &Context, records: &RecordTable, station: Nod
     })
 }
 
-/// Removes the last members of [`Tier::Endangered`] from `ranked`, up to `max_bytes` of them.
-pub fn spare_endangered(ranked: &mut Vec<Victim>, max_bytes: u64) {
-    let endangered = ranked.iter().filter(|victim| victim.tier == Tier::Endangered);
-    let mut remaining_bytes: u64 = endangered.map(|victim| u64::from(victim.size_bytes)).sum();
-    ranked.retain(|victim| {
-        let is_evictable = victim.tier != Tier::Endangered || remaining_bytes > max_bytes;
-        remaining_bytes -= if victim.tier == Tier::Endangered { victim.size_bytes.into() } else { 0 };
-        is_evictable
-    });
-}
-
 /// Returns whether `offer` has only deliveries that score too little to be sent for a predicted area.
 pub fn is_negligible(context: &Context, offer: &Offer) -> bool {
     let min_score = context.tuning().min_predicted_score * get_reference_score(&context.config);

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use cairn_model::alias::{AliasSet, EncodedAliasSet, SEQUENCE_LIMIT, StreamId};
 use cairn_model::sequence_set::SequenceSet;
 use parking_lot::Mutex;
-use prost::Message as _;
 use rusqlite::{Connection, OptionalExtension};
 
 use super::file::IndexFile;
@@ -101,10 +100,15 @@ pub fn read_entries(connection: &Connection) -> Result<Vec<(Bytes, Bytes)>> {
     statement.query_and_then([UNMARKED_ENTRY_KEY], decode)?.collect()
 }
 
+/// Decodes the entry of `key`, or returns the default if there is none.
+pub fn read_entry<Value: prost::Message + Default>(connection: &Connection, key: &[u8]) -> Result<Value> {
+    let sql = "SELECT value FROM entries WHERE key = ?";
+    let value: Option<Vec<u8>> = connection.query_row(sql, [key], |row| row.get(0)).optional()?;
+    Value::decode(&value.unwrap_or_default()[..]).map_err(StoreError::from_index_damage)
+}
+
 /// See [`crate::committer::Committer::unmarked`].
 pub fn read_unmarked_aliases(connection: &Connection) -> Result<AliasSet> {
-    let sql = "SELECT value FROM entries WHERE key = ?";
-    let value: Option<Vec<u8>> = connection.query_row(sql, [UNMARKED_ENTRY_KEY], |row| row.get(0)).optional()?;
-    let encoded = EncodedAliasSet::decode(&value.unwrap_or_default()[..]).map_err(StoreError::from_index_damage)?;
+    let encoded: EncodedAliasSet = read_entry(connection, UNMARKED_ENTRY_KEY)?;
     encoded.to_set().map_err(StoreError::from_index_damage)
 }

@@ -4,8 +4,10 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use cairn_model::station_losses::{STATION_LOSSES_KEY, StoredLosses};
 use cairn_model::storage::Transaction;
 use cairn_store::{DurableStep, Store};
+use prost::Message as _;
 
 use crate::support::*;
 
@@ -75,5 +77,34 @@ fn a_start_frees_cache_for_its_commits_and_no_custody() {
         assert_eq!(Store::open(&disk.config).is_ok(), required_hole_count == 1);
         hole_count.store(0, Ordering::SeqCst);
         check_only_custody_is_held(&disk, &custody);
+    }
+}
+
+/// Stores `losses` as the core does. Returns whether a start that must free a record then succeeds, and what it leaves.
+fn start_on_full_disk(mut disk: Disk, losses: &StoredLosses) -> (bool, Vec<u32>) {
+    let entries = vec![(STATION_LOSSES_KEY.into(), Some(losses.encode_to_vec().into()))];
+    commit_transaction(&disk.open_store(), Transaction { entries, ..Transaction::default() }).unwrap();
+    let hole_count = inject_full_disk(&mut disk);
+    hole_count.store(1, Ordering::SeqCst);
+    let has_started = Store::open(&disk.config).is_ok();
+    hole_count.store(0, Ordering::SeqCst);
+    (has_started, disk.restore_store().1.held.iter().map(|alias| alias.sequence).collect())
+}
+
+#[test]
+fn a_start_frees_no_copy_at_risk_that_release_0_4_0_left_in_the_cache() {
+    let losses = StoredLosses { at_risk: create_set([0]).to_encoded(), ..StoredLosses::default() };
+    assert_eq!(start_on_full_disk(create_disk().0, &losses), (false, vec![0, 1]));
+    let (disk, _) = create_disk();
+    receive_sample(&disk.open_store(), &Sample::new(2, 1000)).unwrap();
+    assert_eq!(start_on_full_disk(disk, &losses), (true, vec![0, 1]));
+}
+
+#[test]
+fn a_start_frees_no_cache_until_the_node_has_compared_it_with_a_revocation() {
+    for (revoked, expected) in [(vec![], (false, vec![0, 1])), (vec![STATION.0.into()], (true, vec![1]))] {
+        let (mut disk, _) = create_disk();
+        Arc::make_mut(&mut disk.config.fleet).nodes[STATION.index()].is_revoked = true;
+        assert_eq!(start_on_full_disk(disk, &StoredLosses { revoked, ..StoredLosses::default() }), expected);
     }
 }

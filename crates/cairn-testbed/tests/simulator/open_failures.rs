@@ -2,10 +2,9 @@
 
 use std::path::Path;
 
-use cairn_testbed::check::{OVERDUE_LOSS_RULE, RESIDUAL_DEADLINE_RULE};
+use cairn_testbed::check::RESIDUAL_DEADLINE_RULE;
 use cairn_testbed::scenario::Scenario;
 use cairn_testbed::search::{Trial, Violation};
-use cairn_testbed::simulator::{Simulation, SimulationOptions, simulate_scenario};
 use rayon::prelude::*;
 
 /// Returns a violation of `rule` in the scenarios of `group`. Only a few runs have one, and any change of the core changes
@@ -56,42 +55,4 @@ fn intent_is_served_after_permanent_faults() {
 fn download_starts_within_20_seconds_under_combined_faults() {
     let violation = find_violation("late-first-payloads", "first payload after 20 s");
     assert!(violation.is_none(), "a download starts late: {violation:?}");
-}
-
-fn simulate_regression(name: &str, seed: u64) -> (Scenario, Simulation) {
-    let scenario = Scenario::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/regressions").join(name)).unwrap();
-    let options = SimulationOptions { seed, is_traced: true, ..Default::default() };
-    let simulation = simulate_scenario(&scenario, &options).unwrap();
-    (scenario, simulation)
-}
-
-/// Uses the checker of `cairn simulate`, which lacks the fault search's allowance for overload.
-#[test]
-#[should_panic(expected = "observations that were due at another station are lost")]
-fn observations_that_were_due_at_another_station_survive_the_wipes_of_every_station() {
-    let runs = [("109483-wiped-before-relaying", 109483), ("5000369-evicted-before-the-news", 5000369)];
-    let has_loss = runs.into_par_iter().any(|(name, seed)| {
-        let promises = simulate_regression(name, seed).1.report.verdicts.promises;
-        promises.values().any(|verdict| verdict.violations.contains_key(OVERDUE_LOSS_RULE))
-    });
-    assert!(!has_loss, "observations that were due at another station are lost");
-}
-
-/// journal/robots-waste-last-route.md derives the bound.
-#[test]
-#[should_panic(expected = "more bytes are lost than the capacity bound excuses")]
-fn wipes_of_every_node_lose_only_what_the_remaining_contacts_cannot_carry() {
-    const CONTACT_BYTES: u64 = (29 + 90 + 109 + 106) * 500_000 / 8;
-    let (scenario, Simulation { run, .. }) = simulate_regression("109483-wiped-before-relaying", 109483);
-    let (mut saved_bytes, mut lost_bytes) = (0, 0);
-    for (index, (observation, outcome)) in (0..).zip(scenario.observations.iter().zip(&run.outcomes)) {
-        let size_bytes = u64::from(observation.size_bytes);
-        saved_bytes += if outcome.saved.to_seconds() < 4125.0 { size_bytes } else { 0 };
-        lost_bytes += if run.is_lost(index) { size_bytes } else { 0 };
-    }
-    let excused_bytes = saved_bytes.saturating_sub(CONTACT_BYTES);
-    assert!(
-        lost_bytes <= excused_bytes,
-        "more bytes are lost than the capacity bound excuses: {lost_bytes} > {excused_bytes}"
-    );
 }

@@ -148,16 +148,20 @@ fn outages_that_follow_each_other_do_not_postpone_the_next_round_for_ever() {
 
 #[test]
 fn other_nodes_count_an_unnamed_outage_as_a_loss_for_as_long_as_it_lasts() {
-    use crate::durability::loss_watch::LossWatch;
+    use crate::durability::loss_tracker::LossTracker;
     let [mut station, mut other] = create_stations_with_retired_stream();
-    let (mut watch, mut context) =
-        (LossWatch::default(), crate::context::Context::new(station.config.clone(), station.now));
+    let (mut tracker, mut context) =
+        (LossTracker::default(), crate::context::Context::new(station.config.clone(), station.now));
     let mut count_losses = |station: &mut Harness, elapsed_cycles: i64| {
         run_contacts(station, &mut other);
         let body: cairn_model::claim::Incarnations = station.find_own_record(RecordKind::INCARNATIONS).unwrap();
-        watch.insert_record(&sign_record(RecordKind::INCARNATIONS, 0, STATION, station.now as u64, &body), station.now);
+        let record = sign_record(RecordKind::INCARNATIONS, 0, STATION, station.now as u64, &body);
+        tracker.insert_record(&record, &AliasSet::new(), station.now);
         context.now = station.now + elapsed_cycles * CYCLE_MS;
-        watch.compute_exposure(&context).count_losses(&create_item(0))
+        let (exposure, item) = (tracker.compute_exposure(&context), create_item(0));
+        tracker.remove_absent(&AliasSet::new());
+        tracker.include_items(&exposure, [&item].into_iter());
+        tracker.collect_losing_stations(&exposure, item.alias).len()
     };
     assert_eq!(count_losses(&mut station, 17), 0);
     station.pass_event(Event::ReadabilityChanged(Unreadable::AllExcept(AliasSet::new())));

@@ -2,6 +2,7 @@
 
 mod captures;
 mod clocks;
+mod upgrades;
 mod uploads;
 
 use std::sync::Arc;
@@ -170,14 +171,29 @@ fn download_displaces_no_copy_at_risk_after_a_restart_however_late() {
 }
 
 #[test]
-fn copies_with_a_remaining_receipt_leave_half_of_the_store_to_captures_and_take_turns_in_custody() {
+fn copies_with_one_remaining_receipt_are_in_custody_until_their_second() {
     let mut robot = create_robot_with_lost_cache();
-    assert_eq!(robot.list_custody(), Vec::from_iter(0..11));
+    assert_eq!(robot.list_custody(), Vec::from_iter(0..20));
     robot.reopen_link(SATELLITE, 1000);
     assert_eq!(robot.list_offered()[0].1, Archive);
     robot.pass_record(SATELLITE, &sign_receipt(STATION, 2, &Vec::from_iter(0..11)));
     robot.advance_clock(1000);
     assert_eq!(robot.list_custody(), Vec::from_iter(11..20));
+}
+
+#[test]
+fn full_satellite_keeps_copies_at_risk_that_a_running_station_has_receipted() {
+    let mut satellite = create_node(SATELLITE, THIRD_STATION);
+    cache_items(&mut satellite, THIRD_STATION, 0..19);
+    report_wipes(&mut satellite, THIRD_STATION, &[STATION, SECOND_STATION]);
+    cache_items(&mut satellite, THIRD_STATION, 19..20);
+    satellite.pass_record(THIRD_STATION, &sign_receipt(THIRD_STATION, 1, &Vec::from_iter(0..20)));
+    satellite.pass_record(THIRD_STATION, &sign_record(RecordKind::HEALTH, 0, THIRD_STATION, satellite.now as u64, &()));
+    satellite.open_link(ROBOT);
+    assert_eq!(offer_item(&mut satellite, ROBOT, 20, Archive), OfferStatus::NoSpace);
+    assert_eq!(satellite.list_custody().len(), 20);
+    satellite.pass_record(THIRD_STATION, &sign_receipt(STATION, 2, &[3]));
+    assert_eq!(offer_item(&mut satellite, ROBOT, 20, Archive), OfferStatus::Granted);
 }
 
 #[test]
@@ -237,15 +253,16 @@ fn full_satellite_drops_no_custody_on_the_receipt_of_a_station_that_has_been_sil
 }
 
 #[test]
-fn downloads_from_a_station_after_the_news_leave_half_of_the_store_to_captures_until_a_further_loss() {
+fn downloads_from_a_station_after_the_news_are_in_custody_until_two_stations_have_receipted_them() {
     let mut robot = create_node(SECOND_ROBOT, THIRD_STATION);
     report_wipes(&mut robot, THIRD_STATION, &[STATION, SECOND_STATION]);
     cache_items(&mut robot, THIRD_STATION, 0..20);
-    assert_eq!(robot.list_custody().len(), 11);
-    restart_and_link(&mut robot, SATELLITE);
-    assert_eq!(robot.list_custody().len(), 11);
-    report_wipes(&mut robot, SATELLITE, &[THIRD_STATION]);
     assert_eq!(robot.list_custody().len(), 20);
+    restart_and_link(&mut robot, SATELLITE);
+    for (station, incarnation, expected_count) in [(THIRD_STATION, 1, 20), (STATION, 2, 0)] {
+        robot.pass_record(SATELLITE, &sign_receipt(station, incarnation, &Vec::from_iter(0..20)));
+        assert_eq!(robot.list_custody().len(), expected_count);
+    }
 }
 
 #[test]

@@ -1,13 +1,11 @@
 //! The space that copies at risk leave to a robot's captures.
 
 use cairn_model::Timestamp;
-use cairn_model::claim::Receipt;
 
 use super::*;
-use crate::records::spec::CLAIM_NONCE_BITS;
 
 /// Requests puts until one is refused, and returns how many were admitted. Their reservations stay.
-fn count_admitted_puts(robot: &mut Harness) -> u64 {
+pub(super) fn count_admitted_puts(robot: &mut Harness) -> u64 {
     let refused_count = robot.node.get_status().counters.refused_put_count;
     let is_admitted = |request: &u64| {
         robot.pass_event(Event::PutRequested { request: *request, size_bytes: SIZE_BYTES });
@@ -18,17 +16,16 @@ fn count_admitted_puts(robot: &mut Harness) -> u64 {
 
 /// Revokes two stations in the configuration, which the node reads at its next start or `FleetChanged`. The cutoff
 /// is 35 cycles before the captures of [`create_item`].
-fn revoke_stations(harness: &mut Harness, revoked_at: Option<Timestamp>) {
+pub(super) fn revoke_stations(harness: &mut Harness) {
     let fleet = Arc::make_mut(&mut harness.config.fleet);
     for station in [STATION, SECOND_STATION] {
         fleet.nodes[station.index()].is_revoked = true;
         fleet.retractions.periods.push((station, START - 35 * CYCLE_MS..Timestamp::MAX));
-        fleet.retractions.revocation_times.extend(revoked_at.map(|time| (station, time)));
     }
 }
 
 /// Returns a robot whose clock, and the captures of [`create_item`], are 40 cycles after the creation of its fleet.
-fn create_robot_in_old_fleet() -> Harness {
+pub(super) fn create_robot_in_old_fleet() -> Harness {
     let mut robot = create_node(SECOND_ROBOT, SATELLITE);
     Arc::make_mut(&mut robot.config.fleet).created_at -= 40 * CYCLE_MS;
     restart_and_link(&mut robot, SATELLITE);
@@ -48,16 +45,18 @@ fn report_third_station_running(robot: &mut Harness) {
 }
 
 #[test]
-fn one_receipt_after_the_news_frees_only_the_custody_beyond_half_of_the_store() {
+fn captures_displace_no_copy_with_one_receipt_however_many_the_robot_has() {
     for is_restarted in [false, true] {
         let mut robot = create_robot_with_cache_in_custody();
+        assert_eq!(count_admitted_puts(&mut robot), 0, "without a receipt");
         robot.pass_record(SATELLITE, &sign_receipt(THIRD_STATION, 1, &Vec::from_iter(0..20)));
         if is_restarted {
             restart_and_link(&mut robot, SATELLITE);
         }
-        assert_eq!(count_admitted_puts(&mut robot), 9, "is_restarted {is_restarted}");
+        assert_eq!(count_admitted_puts(&mut robot), 0, "is_restarted {is_restarted}");
         report_third_station_running(&mut robot);
         assert_eq!(count_admitted_puts(&mut robot), 0, "is_restarted {is_restarted}");
+        assert_eq!(robot.list_custody().len(), 20);
     }
 }
 
@@ -82,32 +81,10 @@ fn captures_displace_no_copy_that_the_robot_has_restored_to_one_running_station(
 }
 
 #[test]
-fn captures_displace_the_copies_of_a_running_station_before_those_of_a_silent_one() {
-    let mut robot = create_node(SECOND_ROBOT, SATELLITE);
-    cache_items(&mut robot, SATELLITE, 0..20);
-    robot.advance_clock(CYCLE_MS / 10);
-    report_wipes(&mut robot, SATELLITE, &[STATION, SECOND_STATION]);
-    robot.pass_record(SATELLITE, &sign_receipt(STATION, 2, &Vec::from_iter(0..11)));
-    robot.pass_record(SATELLITE, &sign_receipt(THIRD_STATION, 1, &Vec::from_iter(11..20)));
-    report_third_station_running(&mut robot);
-    assert_eq!(count_admitted_puts(&mut robot), 9);
-    assert_eq!(robot.list_custody(), Vec::from_iter(0..11));
-}
-
-/// A robot that kept them all would refuse every capture for as long as one station remains.
-#[test]
-#[should_panic(expected = "captures displace copies that only one station holds")]
-fn captures_displace_no_copy_with_one_receipt_however_many_the_robot_has() {
+fn captures_displace_only_the_copies_that_two_stations_have_receipted() {
     let mut robot = create_robot_with_cache_in_custody();
-    robot.pass_record(SATELLITE, &sign_receipt(THIRD_STATION, 1, &Vec::from_iter(0..20)));
-    count_admitted_puts(&mut robot);
-    assert_eq!(robot.list_custody().len(), 20, "captures displace copies that only one station holds");
-}
-
-#[test]
-fn captures_displace_only_the_copies_that_the_remaining_station_has_receipted() {
-    let mut robot = create_robot_with_cache_in_custody();
-    robot.pass_record(SATELLITE, &sign_receipt(THIRD_STATION, 1, &[3, 4, 5]));
+    robot.pass_record(SATELLITE, &sign_receipt(STATION, 2, &Vec::from_iter(0..6)));
+    robot.pass_record(SATELLITE, &sign_receipt(THIRD_STATION, 1, &Vec::from_iter(3..20)));
     report_third_station_running(&mut robot);
     assert_eq!(count_admitted_puts(&mut robot), 3);
     assert_eq!(robot.list_custody(), Vec::from_iter((0..3).chain(6..20)));
@@ -125,60 +102,26 @@ fn captures_displace_no_own_observation_with_one_receipt() {
 }
 
 #[test]
-fn new_robot_dates_revocations_by_their_times_also_after_a_restart() {
-    for (age_cycles, expected_put_count) in [(Some(30), 20), (Some(10), 15), (None, 15)] {
-        let mut robot = create_robot_in_old_fleet();
-        revoke_stations(&mut robot, age_cycles.map(|age_cycles| START - age_cycles * CYCLE_MS));
-        robot.pass_event(Event::FleetChanged { fleet: robot.config.fleet.clone() });
-        cache_items(&mut robot, SATELLITE, 0..5);
-        restart_and_link(&mut robot, SATELLITE);
-        assert_eq!(count_admitted_puts(&mut robot), expected_put_count, "age_cycles {age_cycles:?}");
-    }
-}
-
-/// Returns how many puts a robot admits whose cache is full, at its first start after 0.3.0 under its present manifest.
-fn count_puts_after_upgrade(mut robot: Harness) -> u64 {
-    robot.entries.remove(&EntryKey::StationLosses.to_bytes());
-    robot.restart_node();
-    count_admitted_puts(&mut robot)
-}
-
-#[test]
-fn upgraded_robot_dates_revocations_by_their_times_and_not_by_an_early_cutoff() {
-    for (age_cycles, expected_put_count) in [(Some(30), 20), (Some(10), 0), (Some(0), 0), (None, 0)] {
-        let mut robot = create_robot_in_old_fleet();
-        cache_items(&mut robot, SATELLITE, 0..20);
-        revoke_stations(&mut robot, age_cycles.map(|age_cycles| START - age_cycles * CYCLE_MS));
-        assert_eq!(count_puts_after_upgrade(robot), expected_put_count, "age_cycles {age_cycles:?}");
-    }
-}
-
-/// The operator's clock was slow, or the manifest was published late.
-#[test]
-fn upgraded_robot_keeps_what_stations_saved_long_after_their_revocations_were_signed() {
-    let mut robot = create_robot_in_old_fleet();
-    cache_items(&mut robot, SATELLITE, 0..20);
-    for station in [STATION, SECOND_STATION] {
-        let receipt = sign_receipt(station, 1, &[0]);
-        let version = (robot.now as u64) << CLAIM_NONCE_BITS;
-        let body = Receipt::decode(receipt.body()).unwrap();
-        robot.pass_record(SATELLITE, &sign_record(RecordKind::RECEIPT, receipt.key.subject, station, version, &body));
-    }
-    robot.advance_clock(400_000);
-    revoke_stations(&mut robot, Some(START - 30 * CYCLE_MS));
-    assert_eq!(count_puts_after_upgrade(robot), 0);
-}
-
-#[test]
-fn manifest_dates_the_revocation_of_a_station_whose_wipe_is_old() {
-    for (wipe_age_cycles, expected_put_count) in [(20, 20), (2, 15)] {
-        let mut robot = create_robot_in_old_fleet();
-        report_wipes(&mut robot, SATELLITE, &[STATION, SECOND_STATION]);
-        robot.reopen_link(SATELLITE, wipe_age_cycles * CYCLE_MS);
-        revoke_stations(&mut robot, Some(START - 30 * CYCLE_MS));
-        robot.pass_event(Event::FleetChanged { fleet: robot.config.fleet.clone() });
-        cache_items(&mut robot, SATELLITE, 0..5);
-        assert_eq!(count_admitted_puts(&mut robot), expected_put_count, "wipe_age_cycles {wipe_age_cycles}");
+fn revocation_is_news_to_a_new_robot_until_receipts_cover_its_downloads_also_after_a_restart() {
+    for wipe_age_cycles in [None, Some(2), Some(20)] {
+        for (is_saved, expected_put_count) in [(false, 15), (true, 20)] {
+            let mut robot = create_robot_in_old_fleet();
+            let fourth = Member { name: "station-3".into(), role: Role::Station, is_revoked: false };
+            Arc::make_mut(&mut robot.config.fleet).nodes.push(fourth);
+            if let Some(age_cycles) = wipe_age_cycles {
+                report_wipes(&mut robot, SATELLITE, &[STATION, SECOND_STATION]);
+                robot.reopen_link(SATELLITE, age_cycles * CYCLE_MS);
+            }
+            revoke_stations(&mut robot);
+            robot.pass_event(Event::FleetChanged { fleet: robot.config.fleet.clone() });
+            cache_items(&mut robot, SATELLITE, 0..5);
+            restart_and_link(&mut robot, SATELLITE);
+            for station in [THIRD_STATION, NodeId(6)].into_iter().filter(|_| is_saved) {
+                robot.pass_record(SATELLITE, &sign_incarnations(station, 1, &[1], &[]));
+                robot.pass_record(SATELLITE, &sign_receipt(station, 1, &Vec::from_iter(0..5)));
+            }
+            assert_eq!(count_admitted_puts(&mut robot), expected_put_count, "{wipe_age_cycles:?} {is_saved}");
+        }
     }
 }
 
@@ -187,7 +130,7 @@ fn early_cutoff_of_a_new_revocation_exposes_no_cached_copy() {
     for is_restarted in [false, true] {
         let mut robot = create_robot_in_old_fleet();
         cache_items(&mut robot, SATELLITE, 0..20);
-        revoke_stations(&mut robot, Some(START - 30 * CYCLE_MS));
+        revoke_stations(&mut robot);
         if is_restarted {
             robot.restart_node();
         } else {
@@ -220,12 +163,4 @@ fn offers_after_the_news_leave_half_of_the_space_outside_custody_to_captures() {
         let grant_count: usize = robot.sent.iter().map(count_grants).sum();
         assert_eq!(grant_count, expected_grant_count, "entry_count {entry_count}, capture_count {capture_count}");
     }
-}
-
-/// The robot's state is the same whether or not the third station holds these copies.
-#[test]
-#[should_panic(expected = "a put is refused before the first receipt")]
-fn full_robot_admits_a_put_between_the_news_of_two_losses_and_the_first_receipt() {
-    let put_count = count_admitted_puts(&mut create_robot_with_cache_in_custody());
-    assert!(put_count > 0, "a put is refused before the first receipt");
 }

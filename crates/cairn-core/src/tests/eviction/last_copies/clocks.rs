@@ -1,4 +1,4 @@
-//! A wrong clock changes neither which losses count, nor what they include.
+//! No clock ends the protection of a copy that the node held at the news of a loss.
 
 use cairn_model::message::ClockReading;
 
@@ -60,27 +60,40 @@ fn step_of_one_clock_between_two_revocations_leaves_a_cached_copy_in_custody() {
 }
 
 #[test]
-fn constant_error_of_a_clock_does_not_renew_an_old_revocation() {
-    check_revocations(&[[(0, 0); 2], [(ERROR_MS, 0); 2], [(0, ERROR_MS); 2]], 17, &[]);
+fn step_of_every_clock_between_two_revocations_leaves_a_cached_copy_in_custody() {
+    for error_ms in [-ERROR_MS, ERROR_MS] {
+        check_revocations(&[[(0, 0), (error_ms, error_ms)], [(error_ms, error_ms), (0, 0)]], 1, &[0]);
+    }
 }
 
 #[test]
-fn revocation_from_a_pass_without_a_clock_reading_is_dated_once_by_the_next_reading() {
-    for (is_restarted, gap_cycles, expected) in [(false, 1, &[0][..]), (true, 1, &[0]), (true, 17, &[])] {
-        let mut robot = create_node(SECOND_ROBOT, SATELLITE);
-        cache_items(&mut robot, SATELLITE, 0..1);
-        robot.advance_clock(-ERROR_MS);
-        for (station, step_ms) in [(STATION, ERROR_MS), (SECOND_STATION, 0)] {
-            Arc::make_mut(&mut robot.config.fleet).nodes[station.index()].is_revoked = true;
-            robot.pass_event(Event::FleetChanged { fleet: robot.config.fleet.clone() });
-            for duration_ms in [step_ms, gap_cycles * CYCLE_MS] {
-                robot.reopen_link(SATELLITE, duration_ms);
-                if is_restarted {
-                    restart_and_link(&mut robot, SATELLITE);
-                }
-                robot.pass_message(SATELLITE, Message::Clock(ClockReading { time: robot.now, needs_reply: false }));
+fn revocations_pair_however_far_apart_they_are() {
+    for gap_cycles in [17, 1000] {
+        check_revocations(&[[(0, 0); 2], [(ERROR_MS, 0); 2], [(0, ERROR_MS); 2]], gap_cycles, &[0]);
+    }
+}
+
+/// Copy 0 is held at the first news, and so is copy 1, which is then saved. Copy 2 arrives a cycle later, and copy 3
+/// after the station's recovery.
+#[test]
+fn old_wipe_includes_only_unsaved_copies_that_were_held_during_its_recovery() {
+    for (id, peer) in [(SECOND_ROBOT, SATELLITE), (SATELLITE, THIRD_STATION)] {
+        for is_restarted in [false, true] {
+            let mut node = create_node(id, peer);
+            cache_items(&mut node, peer, 0..2);
+            report_wipes(&mut node, peer, &[STATION]);
+            node.pass_record(peer, &sign_receipt(STATION, 2, &[1]));
+            node.pass_record(peer, &sign_receipt(THIRD_STATION, 1, &[1]));
+            for (gap_cycles, sequence) in [(1, 2), (16, 3)] {
+                node.reopen_link(peer, gap_cycles * CYCLE_MS);
+                cache_items(&mut node, peer, sequence..sequence + 1);
             }
+            if is_restarted {
+                restart_and_link(&mut node, peer);
+            }
+            assert_eq!(node.list_custody(), [0; 0]);
+            report_wipes(&mut node, peer, &[SECOND_STATION]);
+            assert_eq!(node.list_custody(), [0, 2], "{id:?} {is_restarted}");
         }
-        assert_eq!(robot.list_custody(), expected, "{is_restarted} {gap_cycles}");
     }
 }

@@ -1,6 +1,6 @@
 //! What an upload may take of the space and air time that scarce copies need after a loss.
 
-use cairn_model::record_body::RelayRequest;
+use cairn_model::record_body::{PayloadRequest, RelayRequest};
 
 use super::*;
 use crate::status::Health;
@@ -39,7 +39,7 @@ fn upload_after_a_loss_evicts_a_needed_copy_with_three_receipts_before_one_with_
 /// Grants each offer to `peer` until `count` payloads have left for it, and returns their sequences.
 fn send_uploads(robot: &mut Harness, peer: NodeId, offers: &mut Vec<usize>, count: usize) -> Vec<u32> {
     let mut transfers = Vec::new();
-    for _ in 0..20 {
+    for _ in 0..40 {
         for entry_count in offers.drain(..) {
             let reply = Reply { statuses: vec![OfferStatus::Granted.into(); entry_count], ..Reply::default() };
             robot.node.handle_event(robot.now, Event::Message { peer, bytes: Message::Reply(reply).into_bytes() });
@@ -63,23 +63,87 @@ fn poll_offers(robot: &mut Harness, peer: NodeId) -> Vec<usize> {
     messages.filter_map(|it| if let Message::Offer(offer) = it { Some(offer.entries.len()) } else { None }).collect()
 }
 
+/// Returns a robot without links that has the last copies 0 to 3, and the first upload 4.
+fn create_robot_with_last_copies() -> Harness {
+    let mut robot = create_node(ROBOT, SATELLITE);
+    (0..5).for_each(|sequence| robot.store_in_custody(sequence));
+    save_items(&mut robot, SATELLITE, &[0, 1, 2, 3]);
+    report_wipes(&mut robot, SATELLITE, &[STATION, SECOND_STATION]);
+    robot.pass_event(Event::LinkClosed { peer: SATELLITE });
+    robot
+}
+
+/// Opens the links to `peers`, and returns the sizes of their first offers.
+fn open_links(node: &mut Harness, peers: [NodeId; 2]) -> [Vec<usize>; 2] {
+    peers.map(|peer| {
+        node.node.handle_event(node.now, Event::LinkOpened { peer });
+        poll_offers(node, peer)
+    })
+}
+
 #[test]
-#[should_panic(expected = "second copies precede other last copies")]
 fn overlapping_pass_sends_second_copies_after_the_other_last_copies_and_before_first_uploads() {
-    for [first_peer, second_peer] in [[SATELLITE, THIRD_STATION], [THIRD_STATION, SATELLITE]] {
-        let mut robot = create_node(ROBOT, SATELLITE);
-        (0..5).for_each(|sequence| robot.store_in_custody(sequence));
-        save_items(&mut robot, SATELLITE, &[0, 1, 2, 3]);
-        report_wipes(&mut robot, SATELLITE, &[STATION, SECOND_STATION]);
-        robot.pass_event(Event::LinkClosed { peer: SATELLITE });
-        let [mut first_offers, mut second_offers] = [first_peer, second_peer].map(|peer| {
-            robot.node.handle_event(robot.now, Event::LinkOpened { peer });
-            poll_offers(&mut robot, peer)
-        });
+    for peers @ [first_peer, second_peer] in [[SATELLITE, THIRD_STATION], [THIRD_STATION, SATELLITE]] {
+        let mut robot = create_robot_with_last_copies();
+        let [mut first_offers, mut second_offers] = open_links(&mut robot, peers);
         let first = send_uploads(&mut robot, first_peer, &mut first_offers, 2);
         let second = send_uploads(&mut robot, second_peer, &mut second_offers, 5);
-        assert_eq!((first.len(), second.len(), second[4]), (2, 5, 4), "{first:?}, then {second:?}");
-        let has_second_copy = second[..2].iter().any(|sequence| first.contains(sequence));
-        assert!(!has_second_copy, "second copies precede other last copies: {first:?}, then {second:?}");
+        assert_eq!((first, second), (vec![0, 1], vec![2, 3, 0, 1, 4]), "{peers:?}");
+    }
+}
+
+#[test]
+fn last_copies_of_a_closed_pass_count_as_carried_only_if_it_has_acknowledged_them() {
+    let mut robot = create_robot_with_last_copies();
+    let [mut first_offers, mut second_offers] = open_links(&mut robot, [SATELLITE, THIRD_STATION]);
+    assert_eq!(send_uploads(&mut robot, SATELLITE, &mut first_offers, 2), [0, 1]);
+    let bytes = Message::Acknowledge(create_offer(0)).into_bytes();
+    robot.node.handle_event(robot.now, Event::Message { peer: SATELLITE, bytes });
+    robot.node.handle_event(robot.now, Event::LinkClosed { peer: SATELLITE });
+    assert_eq!(send_uploads(&mut robot, THIRD_STATION, &mut second_offers, 5), [1, 2, 3, 0, 4]);
+}
+
+#[test]
+fn second_copy_regains_its_rank_when_its_first_carrier_is_gone_without_an_acknowledgement() {
+    let mut robot = create_robot_with_last_copies();
+    let [mut first_offers, mut second_offers] = open_links(&mut robot, [SATELLITE, THIRD_STATION]);
+    assert_eq!(send_uploads(&mut robot, SATELLITE, &mut first_offers, 2), [0, 1]);
+    assert_eq!(send_uploads(&mut robot, THIRD_STATION, &mut second_offers, 1), [2]);
+    let bytes = Message::Acknowledge(create_offer(0)).into_bytes();
+    robot.node.handle_event(robot.now, Event::Message { peer: SATELLITE, bytes });
+    robot.node.handle_event(robot.now, Event::LinkClosed { peer: SATELLITE });
+    assert_eq!(send_uploads(&mut robot, THIRD_STATION, &mut second_offers, 4), [1, 3, 0, 4]);
+}
+
+#[test]
+fn satellite_sends_each_copy_at_risk_to_one_station_before_any_to_a_second() {
+    let mut satellite = create_node(SATELLITE, THIRD_STATION);
+    (0..5).for_each(|sequence| satellite.store_in_custody(sequence));
+    satellite.pass_record(THIRD_STATION, &sign_receipt(STATION, 1, &[0, 1, 2, 3]));
+    report_wipes(&mut satellite, THIRD_STATION, &[STATION]);
+    satellite.pass_event(Event::LinkClosed { peer: THIRD_STATION });
+    let [mut first_offers, mut second_offers] = open_links(&mut satellite, [STATION, SECOND_STATION]);
+    assert_eq!(send_uploads(&mut satellite, STATION, &mut first_offers, 2), [0, 1]);
+    assert_eq!(send_uploads(&mut satellite, SECOND_STATION, &mut second_offers, 5), [2, 3, 0, 1, 4]);
+}
+
+#[test]
+fn every_copy_that_a_silent_station_has_receipted_precedes_a_capture_even_if_a_station_names_that() {
+    for is_named in [false, true] {
+        let mut robot = create_node(SECOND_ROBOT, SATELLITE);
+        cache_items(&mut robot, SATELLITE, 0..19);
+        save_items(&mut robot, SATELLITE, &Vec::from_iter(0..19));
+        report_wipes(&mut robot, SATELLITE, &[STATION]);
+        let mut item = Item::clone(&create_item(19));
+        item.alias.stream = StreamId::new(SECOND_ROBOT, 1);
+        let named = AliasSet::from_iter(is_named.then_some(item.alias)).to_encoded();
+        let (range, class) = (0..SIZE_BYTES, StorageClass::Custody);
+        robot.pass_event(Event::Stored { item: item.into(), range, is_complete: true, class, sender: None });
+        let request = PayloadRequest { named, ..PayloadRequest::default() };
+        robot.pass_record(SATELLITE, &sign_record(RecordKind::UPLOAD_REQUEST, 0, STATION, robot.now as u64, &request));
+        robot.pass_event(Event::LinkClosed { peer: SATELLITE });
+        robot.node.handle_event(robot.now, Event::LinkOpened { peer: SATELLITE });
+        let mut offers = poll_offers(&mut robot, SATELLITE);
+        assert_eq!(send_uploads(&mut robot, SATELLITE, &mut offers, 20), Vec::from_iter(0..20), "is_named {is_named}");
     }
 }
