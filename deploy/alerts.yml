@@ -91,6 +91,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has been catching up for 3 hours, and refuses listings. Check its links and its space."
 
+      - alert: CairnClaimsAtRisk
+        expr: last_over_time(cairn_unheard_stations[10m]) >= last_over_time(cairn_max_unheard_stations[10m])
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot hear {{ $value }} of the stations. With one more, or already, robots' checks fail. Repair or revoke those that its status names."
+
+      - alert: CairnClaimsStopped
+        expr: last_over_time(cairn_time_seconds[10m]) - last_over_time(cairn_claim_timestamp_seconds[10m]) > 600
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} gives no current claims, so robots' checks fail. Repair or revoke the unheard stations, or raise max_unheard_stations."
+
       - alert: CairnRolloutStalled
         expr: >
           max by (node, role) (cairn_fleet_manifest_number unless on (instance, node) cairn:outdated_report)

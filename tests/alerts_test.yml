@@ -224,6 +224,25 @@ tests:
           - { labels: '{alertname="CairnArchiveUnverified"}', value: 1 }
           - { labels: '{alertname="CairnCatchUpStuck"}', value: 1 }
 
+  - name: claims are at risk at the limit of unheard stations, and stop beyond it until the limit is raised
+    interval: 5m
+    input_series:
+      - { series: 'cairn_time_seconds{instance="north"}', values: 0+300x48 }
+      - { series: 'cairn_unheard_stations{instance="north"}', values: 0x5 1 0x4 1x11 2x24 }
+      - { series: 'cairn_max_unheard_stations{instance="north"}', values: 1x35 3x12 }
+      - { series: 'cairn_claim_timestamp_seconds{instance="north"}', values: 0+300x23 6900x11 10800+300x12 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 40m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 90m
+        exp_samples: [{ labels: '{alertname="CairnClaimsAtRisk"}', value: 1 }]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 150m
+        exp_samples:
+          - { labels: '{alertname="CairnClaimsAtRisk"}', value: 1 }
+          - { labels: '{alertname="CairnClaimsStopped"}', value: 1 }
+      - { expr: ALERTS, eval_time: 190m, exp_samples: [] }
+
   - name: damage raises an alert for a day also if it removes no payload, or a restart follows it
     interval: 5m
     input_series:

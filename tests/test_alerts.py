@@ -68,7 +68,8 @@ def convert_to_series(scrapes: dict[str, list[Scrape]], start_s: float, step_cou
             for series, value in scrape.items():
                 name, _, labels = series.partition("{")
                 # promtool's clock starts at 0.
-                sample = f"{float(value) - start_s:f}" if name == "cairn_time_seconds" else value
+                is_time = name == "cairn_time_seconds" or (name == "cairn_claim_timestamp_seconds" and float(value) > 0)
+                sample = f"{float(value) - start_s:f}" if is_time else value
                 values[f'{name}{{instance="{instance}",{labels or "}"}'][step] = sample
     return [{"series": series, "values": " ".join(row)} for series, row in values.items()]
 
@@ -161,6 +162,7 @@ def test_each_condition_fires_its_alert(tmp_path: Path) -> None:
         '{alertname="CairnDiskFilling",node="rover"}',
         '{alertname="CairnCatchUpStuck",instance="island"}',
         '{alertname="CairnCatchUpStuck",instance="north"}',
+        *(f'{{alertname="CairnClaims{kind}",instance="{name}"}}' for kind in ["AtRisk", "Stopped"] for name in scrapes),
         '{alertname="CairnPlanExpiring"}',
         '{alertname="CairnReplicationLate"}',
     ]

@@ -36,6 +36,8 @@ pub struct WaitingState {
     /// What the author may lack, and the same without the repairs that are still provisional.
     pub loss: HeaderLoss,
     pub confirmed_loss: HeaderLoss,
+    /// The author's object store may have more than the state lists.
+    pub has_unindexed_packs: bool,
     pub recent: AliasSet,
     pub old: AliasSet,
     /// Whether the author has retired streams that this station may lack. They count as old.
@@ -115,6 +117,7 @@ impl Peer {
 pub struct Horizons {
     /// A state is a comparison since the start only if its horizon reaches this time.
     started_at: Timestamp,
+    has_compared: bool,
     peers: BTreeMap<NodeId, Peer>,
     /// See [`Self::confirm_repairs`].
     unrepaired: HeaderLoss,
@@ -122,7 +125,7 @@ pub struct Horizons {
 
 impl Horizons {
     pub fn new(started_at: Timestamp) -> Self {
-        Self { started_at, peers: BTreeMap::new(), unrepaired: HeaderLoss::All }
+        Self { started_at, has_compared: false, peers: BTreeMap::new(), unrepaired: HeaderLoss::All }
     }
 
     /// Takes the other unrevoked stations.
@@ -176,7 +179,9 @@ impl Horizons {
                 }
                 let lacking = if state.lacks_history() { HeaderLoss::History } else { HeaderLoss::None };
                 if state.horizon.until >= self.started_at {
-                    peer.uncompared = peer.uncompared.min(lacking);
+                    self.has_compared = true;
+                    peer.uncompared =
+                        if state.has_unindexed_packs { peer.uncompared } else { peer.uncompared.min(lacking) };
                     peer.repaired_at = if peer.unrepaired == HeaderLoss::All { now } else { peer.repaired_at };
                     peer.unrepaired = peer.unrepaired.min(lacking.max(state.confirmed_loss));
                 }
@@ -199,12 +204,18 @@ impl Horizons {
         self.peers.values().map(|peer| peer.unrepaired).fold(HeaderLoss::All, HeaderLoss::min)
     }
 
-    /// As [`Self::get_provisional_loss`], for the repairs that have stood for `duration_ms`. Having the headers of every
-    /// station is a repair at once. Only a confirmed repair can repair another station, so no two confirm each other.
+    /// As [`Self::get_provisional_loss`], for the repairs that have stood for `duration_ms`. Only a confirmed
+    /// repair can repair another station, so no two confirm each other.
     pub fn confirm_repairs(&mut self, now: Timestamp, duration_ms: i64) -> HeaderLoss {
         let lasting = self.peers.values().filter(|peer| has_elapsed(now, peer.repaired_at, duration_ms));
         self.unrepaired = lasting.map(|peer| peer.unrepaired).fold(self.unrepaired, HeaderLoss::min);
-        self.unrepaired.min(self.peers.values().map(|peer| peer.uncompared).max().unwrap_or(HeaderLoss::None))
+        self.unrepaired
+    }
+
+    /// Returns the most that this station may lack of any other's headers. If that is nothing, no loss of its own matters,
+    /// which is how the stations of a new fleet begin to claim.
+    pub fn get_uncompared(&self) -> HeaderLoss {
+        self.peers.values().map(|peer| peer.uncompared).max().unwrap_or(HeaderLoss::None)
     }
 
     /// Returns the running stations whose headers have stopped arriving for `timeout_ms`, and all that this one lacks of them.
@@ -239,7 +250,7 @@ impl Horizons {
 
     /// Returns what the station `own` may claim, if anything.
     pub fn compute_bounds(&self, own: NodeId, own_loss: HeaderLoss, limits: HorizonLimits) -> Option<ClaimBounds> {
-        if !self.peers.is_empty() && self.peers.values().all(|peer| peer.uncompared == HeaderLoss::All) {
+        if !self.peers.is_empty() && !self.has_compared {
             return None;
         }
         let horizons = self.list_horizons(own, own_loss, limits);

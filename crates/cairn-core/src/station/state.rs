@@ -52,6 +52,8 @@ struct StationState {
     /// See [`Horizons::confirm_repairs`].
     #[prost(enumeration = "HeaderLoss", tag = "10")]
     confirmed_loss: i32,
+    #[prost(bool, tag = "11")]
+    has_unindexed_packs: bool,
     /// The headers and summaries within the retention, which the ordinary exchange supplies.
     #[prost(message, required, tag = "6")]
     recent: EncodedAliasSet,
@@ -173,6 +175,7 @@ impl StateExchange {
             horizon: Horizon { state_at, until: find_horizon(services, station, state_at, self.period_ms) },
             loss: decode_loss(state.loss),
             confirmed_loss: decode_loss(state.confirmed_loss),
+            has_unindexed_packs: state.has_unindexed_packs,
             recent,
             old,
             has_unlisted_streams: state.old_until.is_some() && archive.may_lack_retired(context, &state.retired_rounds),
@@ -201,17 +204,18 @@ impl StateExchange {
         let least_loss = if lost.is_empty() { HeaderLoss::None } else { HeaderLoss::History };
         if has_compared {
             let confirmed = self.horizons.confirm_repairs(limits.now, services.context.cycle_ms());
-            archive.limit_header_loss(confirmed.max(least_loss));
+            let uncompared =
+                if archive.has_unindexed_packs() { HeaderLoss::All } else { self.horizons.get_uncompared() };
+            archive.limit_header_loss(confirmed.min(uncompared).max(least_loss));
         }
-        let unrepaired = archive.get_header_loss().min(self.horizons.get_provisional_loss()).max(least_loss);
-        let loss = if archive.has_unindexed_packs() { HeaderLoss::All } else { unrepaired };
+        let loss = archive.get_header_loss().min(self.horizons.get_provisional_loss()).max(least_loss);
         let bounds = self.horizons.compute_bounds(id, loss, limits).filter(|_| has_compared).map(|bounds| {
-            let own_since = (unrepaired != HeaderLoss::None).then(|| services.headers.find_old_until(limits.now));
+            let own_since = (loss != HeaderLoss::None).then(|| services.headers.find_old_until(limits.now));
             ClaimBounds { since: own_since.map_or(bounds.since, |since| since.max(bounds.since)), ..bounds }
         });
         services.headers.set_claim_bounds(bounds, self.horizons.list_unheard(id, loss, limits));
         self.request_lacking(services, lost, limits);
-        if has_compared && !archive.has_unindexed_packs() && !services.links.is_empty() {
+        if has_compared && !services.links.is_empty() {
             self.publish_state(archive, services, loss);
         }
     }
@@ -287,6 +291,7 @@ impl StateExchange {
             rules_digest: self.rules_digest,
             loss: loss.into(),
             confirmed_loss: confirmed_loss.into(),
+            has_unindexed_packs: archive.has_unindexed_packs(),
             recent: holdings.recent.to_encoded(),
             old: holdings.old.to_encoded(),
             old_until: holdings.old_until,
