@@ -122,8 +122,9 @@ impl HeaderExchange {
         self.rules.get_retention_start(now).max(self.find_latest_omission().unwrap_or(Timestamp::MIN))
     }
 
-    /// `held` has the payloads of the live streams. Returns `None` until the table has covered them once.
-    pub fn describe_holdings(&mut self, held: &AliasSet, now: Timestamp) -> Option<Holdings> {
+    /// `held` has the payloads of the live streams. `recent` has other streams only with `lists_retired`. Returns `None`
+    /// until the table has covered the payloads once.
+    pub fn describe_holdings(&mut self, held: &AliasSet, lists_retired: bool, now: Timestamp) -> Option<Holdings> {
         let copied_at = self.table.copies().get_completed_at(now)?;
         let (has_omissions, uncopied) = (self.find_latest_omission().is_some(), self.collect_uncopied());
         let old_until = self.find_old_until(now);
@@ -135,7 +136,13 @@ impl HeaderExchange {
                 comparison.old_members.set_word(key.stream, key.index, block.content.get_member_bits());
             }
         }
-        let recent = index.known().difference(&comparison.old_members);
+        let mut recent = AliasSet::new();
+        for (stream, known) in index.known().iter_streams() {
+            if lists_retired || held.get_stream(stream).is_some() {
+                recent.insert_stream(stream, known.clone());
+            }
+        }
+        recent.remove_all(&comparison.old_members);
         // Without an omission, the table has every payload that needs a header.
         let old = if has_omissions { held.difference(&recent) } else { held.intersection(&comparison.old_members) };
         let old = old.difference(&uncopied).difference(&comparison.unneeded);

@@ -21,10 +21,17 @@ use crate::durability::archive::{Archive, HeaderLoss};
 use crate::services::{RecordChange, Services};
 use crate::timer::Timer;
 
-/// The period of a station's states grows with their size, between these limits. It adds to the age of every claim.
+/// The period of a station's states adds to the age of every claim. It is this fraction of a cycle, between the first two
+/// limits, and grows with their size up to the third.
+const PERIOD_DIVISOR: i64 = 50;
 const MIN_PERIOD_MS: i64 = 10_000;
+const SMALL_STATE_PERIOD_MS: i64 = 30_000;
 const MAX_PERIOD_MS: i64 = 60_000;
 const PERIOD_PER_BYTE_MS: i64 = 20;
+/// After a new link or a loss, the interval doubles from this up to the period, so that claims resume soon.
+const FIRST_INTERVAL_MS: i64 = 5000;
+/// A station requests the headers that it lacks once none has arrived for this long.
+const REQUEST_TIMEOUT_MS: i64 = 5000;
 /// A route that takes longer than this explains no delay.
 const MAX_DELAY_CYCLES: i64 = 8;
 /// A satellite's state of a station can be older than the end of their pass by this fraction of a cycle.
@@ -63,7 +70,7 @@ struct StationState {
     /// No payload outside `recent` was captured later. `None` if there is none, in retired streams either.
     #[prost(int64, optional, tag = "8")]
     old_until: Option<Timestamp>,
-    /// The stations that may lack retired streams, with the round from which they do not. See [`Archive::list_retired_rounds`].
+    /// See [`Archive::list_retired_rounds`]. Unless some station has no round, `recent` leaves out the retired streams.
     #[prost(message, repeated, tag = "9")]
     retired_rounds: Vec<PeerSummary>,
 }
@@ -80,6 +87,7 @@ pub struct StateExchange {
     excused: AliasSet,
     published_losses: Option<(HeaderLoss, HeaderLoss)>,
     period_ms: i64,
+    interval_ms: i64,
     publication_timer: Timer,
     request_timer: Timer,
     request_count: usize,
@@ -103,6 +111,10 @@ fn find_horizon(services: &Services, station: NodeId, state_at: Timestamp, perio
     find_arrival(until, |role| role != Role::Robot).or_else(|| find_arrival(until, |_| true)).unwrap_or(state_at)
 }
 
+fn lists_retired(retired_rounds: &[PeerSummary]) -> bool {
+    retired_rounds.iter().any(|peer| peer.complete_round.is_none())
+}
+
 /// Returns the stations that have an incarnations record of which their present disk does not yet know.
 fn iter_rolled_back(services: &Services) -> impl Iterator<Item = NodeId> {
     services.records.iter_conflicts().map(|record| record.key.author)
@@ -119,6 +131,7 @@ impl StateExchange {
             excused: AliasSet::new(),
             published_losses: None,
             period_ms: MIN_PERIOD_MS,
+            interval_ms: 0,
             publication_timer: Timer::default(),
             request_timer: Timer::default(),
             request_count: 0,
@@ -128,7 +141,7 @@ impl StateExchange {
 
     /// Makes the next tick publish a state, for a station that has just linked.
     pub fn expedite_publication(&mut self) {
-        self.publication_timer = Timer::default();
+        self.interval_ms = 0;
     }
 
     /// Forgets the horizons if the clock has stepped back, or if the manifest has changed which headers a table keeps.
@@ -164,7 +177,8 @@ impl StateExchange {
         let (Some(signed_at), Ok(recent), Ok(old)) = (signed_at, state.recent.to_set(), state.old.to_set()) else {
             return;
         };
-        if state.rules_digest != self.rules_digest {
+        let may_lack_retired = archive.may_lack_retired(context, &state.retired_rounds);
+        if state.rules_digest != self.rules_digest || (may_lack_retired && !lists_retired(&state.retired_rounds)) {
             return;
         }
         let state_at = signed_at.min(context.now).saturating_sub_unsigned(state.lag_ms).max(0);
@@ -178,7 +192,7 @@ impl StateExchange {
             has_unindexed_packs: state.has_unindexed_packs,
             recent,
             old,
-            has_unlisted_streams: state.old_until.is_some() && archive.may_lack_retired(context, &state.retired_rounds),
+            has_unlisted_streams: may_lack_retired && state.old_until.is_some(),
             old_until: state.old_until.unwrap_or(state_at),
         };
         self.horizons.add_state(station, waiting, context.now);
@@ -257,10 +271,10 @@ impl StateExchange {
     /// Asks one linked station at a time for the headers that do not arrive by themselves: old ones, and those that would
     /// have come with payloads for which this station has no space.
     fn request_lacking(&mut self, services: &mut Services, lost: AliasSet, limits: HorizonLimits) {
-        if !self.request_timer.poll(limits.now, MIN_PERIOD_MS / 2) {
+        if !self.request_timer.poll(limits.now, REQUEST_TIMEOUT_MS) {
             return;
         }
-        let (mut stations, mut lacking) = self.horizons.find_stalled(limits, MIN_PERIOD_MS / 2);
+        let (mut stations, mut lacking) = self.horizons.find_stalled(limits, REQUEST_TIMEOUT_MS);
         lacking.insert_all(&lost);
         stations.retain(|station| services.links.get(*station).is_some());
         if stations.is_empty() {
@@ -277,10 +291,13 @@ impl StateExchange {
         if self.published_losses.replace((loss, confirmed_loss)) != Some((loss, confirmed_loss)) {
             self.expedite_publication();
         }
-        if !self.publication_timer.poll(now, self.period_ms) {
+        if !self.publication_timer.poll(now, self.interval_ms) {
             return;
         }
-        let Some(holdings) = services.headers.describe_holdings(services.inventory.held(), now) else {
+        let retired_rounds = archive.list_retired_rounds(&services.context);
+        let Some(holdings) =
+            services.headers.describe_holdings(services.inventory.held(), lists_retired(&retired_rounds), now)
+        else {
             return self.expedite_publication();
         };
         self.echoes.retain(|station, _| services.context.fleet().get_role(NodeId(*station as u16)).is_some());
@@ -295,12 +312,12 @@ impl StateExchange {
             recent: holdings.recent.to_encoded(),
             old: holdings.old.to_encoded(),
             old_until: holdings.old_until,
-            retired_rounds: holdings
-                .old_until
-                .map_or_else(Vec::new, |_| archive.list_retired_rounds(&services.context)),
+            retired_rounds,
         };
         let body = state.encode_to_vec();
-        self.period_ms = (body.len() as i64 * PERIOD_PER_BYTE_MS).clamp(MIN_PERIOD_MS, MAX_PERIOD_MS);
+        let min_period_ms = (services.context.cycle_ms() / PERIOD_DIVISOR).clamp(MIN_PERIOD_MS, SMALL_STATE_PERIOD_MS);
+        self.period_ms = (body.len() as i64 * PERIOD_PER_BYTE_MS).clamp(min_period_ms, MAX_PERIOD_MS);
+        self.interval_ms = (2 * self.interval_ms).clamp(FIRST_INTERVAL_MS, self.period_ms);
         services.publish_record(RecordKind::STATION_STATE, 0, &body);
     }
 }

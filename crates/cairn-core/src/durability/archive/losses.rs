@@ -68,7 +68,8 @@ impl Archive {
     /// Returns an entry for each other station, unless no stream is retired. By its `complete_round`, that station held
     /// every stream that is retired here.
     pub fn list_retired_rounds(&self, context: &Context) -> Vec<PeerSummary> {
-        let stations = context.fleet().iter_role(Role::Station).filter(|_| self.count_retired_items() > 0);
+        let stations =
+            context.fleet().iter_role(Role::Station).filter(|it| *it != context.id() && self.count_retired_items() > 0);
         let summarize_peer = |station| PeerSummary {
             complete_round: self.restoration.find_listed_round(station),
             station: station.0.into(),
