@@ -14,7 +14,7 @@ the bookkeeping missed made it false. The random test had no old captures, retir
 ## The condition
 
 A node claims only what its records show: each observation that the station held at `through` is stored by the receiver, or is excluded by `since`.
-[headers.md](../docs/headers.md#completeness) has the record for each hop.
+[headers.md](../docs/claims.md) has the record for each hop.
 
 | Question | Options | Choice |
 | --- | --- | --- |
