@@ -60,6 +60,9 @@ with (
         require_setup(status == 507, "a refused capture")
         if "last copies" not in body["detail"]:
             problems.append(f"the refusal says {body['detail']!r}")
+        warnings = fleet.get_status("robot-1")["warnings"]
+        if not any(f"{len(ids)} possible last copies" in warning for warning in warnings):
+            problems.append(f"the status warns of {warnings}")
     if count_copies() < len(ids):
         problems.append(f"{count_copies()} of {len(ids)} copies remain")
 finish_case(bool(problems), "; ".join(problems) or "every copy remains")

@@ -259,6 +259,11 @@ pub trait RoleHandler: Send {
         false
     }
 
+    /// See [`crate::status::Status::at_risk_count`].
+    fn count_copies_at_risk(&self) -> u64 {
+        0
+    }
+
     /// Called before the link to `peer` sends. See [`crate::durability::second_copies`].
     fn rerank_grants(&self, _services: &mut Services, _peer: NodeId) {}
 

@@ -54,6 +54,8 @@ pub struct Status {
     pub live_stream_count: u64,
     /// The latest put or custody offer was refused for lack of space.
     pub is_full: bool,
+    /// The possible last copies that a robot or satellite keeps in custody after a station's loss.
+    pub at_risk_count: u64,
     pub item_count: u64,
     /// Unsaved observations in custody.
     pub backlog_count: u64,

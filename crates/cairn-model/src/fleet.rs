@@ -166,9 +166,6 @@ pub struct Retractions {
     pub stream_sources: BTreeMap<StreamId, String>,
     /// By station whose revocation is undone: the number of the manifest that undid it.
     pub readmission_numbers: BTreeMap<NodeId, u64>,
-    /// By revoked station: when the operator signed the revocation, or its cutoff if that is later. The first release
-    /// recorded no such time.
-    pub revocation_times: BTreeMap<NodeId, Timestamp>,
     pub unconfirmed_sources: Vec<UnconfirmedSource>,
 }
 

@@ -31,6 +31,7 @@ pub fn build_status(services: &Services, role: &dyn RoleHandler) -> Status {
         unrecovered_count: role.get_archive().map_or(0, |archive| archive.count_unrecovered()),
         live_stream_count: inventory.held().count_streams() as u64,
         is_full: services.admission.is_full(),
+        at_risk_count: role.count_copies_at_risk(),
         item_count: count_items(services, role),
         capacity_bytes: inventory.capacity_bytes(),
         custody_bytes: inventory.get_custody_bytes(),

@@ -72,6 +72,10 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
         claims.unheard_stations.join(", "),
         claims.max_unheard_stations
     );
+    let risk_warning = format!(
+        "after a station's loss, custody includes {} possible last copies until two stations hold them again",
+        status.at_risk_count
+    );
     let conditions = [
         (clock_error_s != 0, clock_warning.as_str()),
         (member.is_revoked, "this node is revoked"),
@@ -79,6 +83,7 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
         (!awaited_names.is_empty(), comparison_warning.as_str()),
         (has_stopped_claims, claim_warning.as_str()),
         (status.is_full, "storage is full, and new data is refused"),
+        (status.is_full && status.at_risk_count > 0, risk_warning.as_str()),
         (!status.lost.is_empty(), "the only known copy of an unsaved observation was corrupt; see lost"),
         (now < fleet.created_at, "the clock is earlier than the creation of the fleet"),
     ];

@@ -380,14 +380,9 @@ impl Manifest {
                     member.add_period(NodeId(index), name, cutoff..Timestamp::MAX, &mut retractions);
                 }
             }
-            if member.revocation_number > 0 && member.to_member().role == Role::Station {
-                // The number of a manifest is at least the operator's Unix time in seconds.
-                let signed_at = Timestamp::try_from(member.revocation_number.saturating_mul(1000));
-                if let Some(cutoff) = member.revoked_from {
-                    retractions.revocation_times.insert(NodeId(index), signed_at.unwrap_or(Timestamp::MAX).max(cutoff));
-                } else {
-                    retractions.readmission_numbers.insert(NodeId(index), member.revocation_number);
-                }
+            if member.revocation_number > 0 && member.revoked_from.is_none() && member.to_member().role == Role::Station
+            {
+                retractions.readmission_numbers.insert(NodeId(index), member.revocation_number);
             }
         }
         Ok(Fleet {

@@ -354,20 +354,6 @@ fn backup_from_before_a_revocation_does_not_hide_the_readmission() {
 }
 
 #[test]
-fn revocation_time_is_that_of_the_signature_unless_the_cutoff_is_later() {
-    let (_directory, mut operator) = create_fleet();
-    let get_unix_ms = || std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
-    let started_at = get_unix_ms();
-    let mut revoke_station = |cutoff| {
-        operator.revoke_node("station", cutoff).unwrap();
-        operator.get_fleet().unwrap().retractions.revocation_times.into_values().next().unwrap()
-    };
-    // Each manifest that is signed within the same second adds a second.
-    assert!((started_at - 1000..get_unix_ms() + 600_000).contains(&revoke_station(0)));
-    assert_eq!(revoke_station(2 * started_at), 2 * started_at);
-}
-
-#[test]
 fn manifest_with_unknown_fields_is_not_signed_again() {
     let (directory, operator) = create_fleet();
     let key = read_key(&directory.path().join("operator.key")).unwrap();
