@@ -19,6 +19,7 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 
 - [Custody, leases and incarnations](custody.md). Partly superseded by [incarnations](incarnations.md), [stream-retirement](stream-retirement.md).
 - [Bounded incarnation records, and receipts that a rollback voids](incarnations.md)
+- [Sets and custody for last copies, in place of dates and shares](last-copies-in-custody.md)
 - [Ordering a station's records without a clock](record-order.md)
 - [Retiring streams](stream-retirement.md)
 - [Whose clock may change an observation's age](clocks.md)
@@ -325,7 +326,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [Receipts counted while an upload hung](outage-during-an-upload.md)
 - [The end of an outage signed for a pack that was gone](outage-end-signs-for-missing-pack.md)
 - [An interrupted upload was not sent on the pass that was still open](overlapping-pass-drops-upload.md)
-- [Overlapping passes carry the same last copies while others wait (open)](overlapping-passes-repeat-last-copies.md)
+- [Overlapping passes carry the same last copies while others wait](overlapping-passes-repeat-last-copies.md)
 - [Links in the bundle brought another fleet's observations into an archive](pack-links-import-other-fleet.md)
 - [Links in the bundle kept the space of a moved archive](pack-links-keep-moved-archive.md)
 - [A pack that returned with one bad byte was never read again](pack-returns-altered.md)

@@ -1,0 +1,44 @@
+# Sets and custody for last copies, in place of dates and shares
+
+A model designed this in a review of 0.4.0, and another built it. Figures are simulated unless they say otherwise.
+
+**Problem.** Twenty bugs concerned last copies, and eleven came from two decisions.
+
+- A node *dated* each loss, and compared the date with capture times. Each wrong clock needed another rule, and two losses still did not pair if every clock stepped between them, or if they were over 16 cycles apart.
+- Copies at risk that one station held got *half of the store*. Beyond that they were cache, which a capture, an upload or a start on a full disk freed.
+  On real processes of 0.4.0, a start on a full disk freed 6 of 22 such copies, and captures took one more.
+
+**What no design can do.** Robots and satellites hold a bounded amount, and the archive grows, so some saved observation is only at stations. Before the news of a loss, a node's state is the same as without it.
+So the loss of every station's disk loses data under any policy, and its count is a figure, not an expected failure. Likewise, a store that is full of possible last copies must refuse a put or evict one of them, and cannot know whether that is the last.
+Cairn promises to keep saved data, and not to accept every put, so it refuses.
+
+**Options.** The review ran 30 scenarios that erase or revoke at least two stations, at four run seeds. Brackets have the paired standard error.
+
+| Rule | Saved and lost | Refused captures | Entry recall |
+| --- | --- | --- | --- |
+| 0.4.0 | 603 | 663 | 0.424 |
+| Ignore the news; only what was known to be saved returns to custody | 701 (80) | 567 (70) | 0.428 |
+| That, and the origin keeps its newest saved copies in half of its store | 629 (89) | 560 (71) | 0.392 |
+| Use the news, but captures always win | 692 (73) | 559 (66) | 0.423 |
+| Custody for every copy at risk | 579 (13) | 695 (18) | 0.428 |
+| That, and sets in place of dates (kept) | 579 (13) | 695 (18) | 0.428 |
+
+So custody has all of the measured gain. The sets gain nothing here, and end a class of bugs. Without any window for later arrivals, seed 118215 of [last-copies](last-copies.md) loses again.
+
+**Design.** At the news of a loss, a node stores the set of copies that it holds. An arrival joins the set while the station recovers, or for 16 cycles, and a copy leaves it when it is saved or gone.
+A copy at risk is in custody. The records, the set and the storage classes change in one transaction. A start adds the held copies to each loss that is still recent, which covers the last arrivals before a crash and migrates 0.4.0's entry.
+
+A store frees cache for a start before the core runs, so it reads that entry itself. It spares what 0.4.0 left at risk in the cache, and frees nothing while the manifest has a revocation that the entry lacks.
+
+A named capture used to precede last copies, and now follows them. [Second copies](overlapping-passes-repeat-last-copies.md) have their own entry.
+
+**A failed attempt.** Captures no longer displace copies with one receipt, so the limit on downloads at first counted those too. In seed 12101558 a robot then took nothing from two passes, for 85 s and 60 s, which breaks promise 4.
+The limit again counts only copies without a receipt.
+
+**Cost.**
+
+- While only one station holds a full robot's cache, the robot [refuses captures](one-receipt-leaves-store-in-custody.md), and a full satellite refuses uploads. Downloads can fill it meanwhile.
+- To a new robot, or one from 0.3.0, two old revocations are [news](late-news-refuses-captures.md): its copies are in custody until their receipts arrive.
+- A node whose custody or unjudged revocation leaves nothing to free does not start on a disk that has lost its reserved space too.
+
+**Tests.** `cairn-core/src/tests/eviction/last_copies/`, `cairn-store/tests/store/early_eviction.rs`, and `tests/cases/full_robot_frees_copies_at_risk.py` on real processes.
