@@ -173,7 +173,7 @@ def compute_age_h(header: RankedHeader, answer: Answer) -> int:
 
 def convert_to_costs(slopes: Raster, max_slope_deg: float) -> NDArray[np.int8]:
     costs = np.clip(np.ceil(slopes.values * (LETHAL_COST - 1) / max_slope_deg), 0, LETHAL_COST)
-    return np.asarray(np.nan_to_num(costs, nan=UNKNOWN_COST), np.int8)
+    return np.asarray(np.fmax(costs, UNKNOWN_COST), np.int8)
 
 
 def draw_tile(cost_map: CostMap, tile_costs: NDArray[np.int8], to_cells: Affine, age_h: int) -> None:
