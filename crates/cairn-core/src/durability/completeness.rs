@@ -27,12 +27,12 @@ pub struct Exchange {
 }
 
 /// What this station has heard from another unrevoked station of the manifest.
-pub struct StationReport {
+pub struct StationReport<'a> {
     pub station: NodeId,
-    pub summary: Option<ArchiveSummary>,
+    pub summary: Option<&'a ArchiveSummary>,
 }
 
-impl StationReport {
+impl StationReport<'_> {
     /// Returns whether the station holds more than the `known_count` observations that this one knows of. A relay that
     /// has just started can forward a summary before its receipts, and retired streams have none until their revival.
     /// Observations that only this one holds raise `known_count` too, so a station that has yet to sign says so.
@@ -179,7 +179,7 @@ mod tests {
         for (retired_item_count, known_count, expected) in [(40, 0, false), (0, 0, false), (0, 40, true)] {
             let peers = vec![PeerSummary { station: 0, incarnation: 7, complete_round: None }];
             let summary = ArchiveSummary { retired_item_count, peers, min_item_count: 40, ..ArchiveSummary::default() };
-            let reports = [StationReport { station: NodeId(1), summary: Some(summary) }];
+            let reports = [StationReport { station: NodeId(1), summary: Some(&summary) }];
             completeness.review_summaries(&reports, own);
             assert_eq!(completeness.record_exchange(exchange, &reports, own, || known_count), expected);
         }

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::alias::{AliasSet, StreamId};
 use cairn_model::claim::Ancestry;
+use cairn_model::claim::ArchiveSummary;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::record::{MAX_RECORD_BYTES, Record, RecordKey, RecordKind};
 use cairn_model::record_body::{Activity, Demand};
@@ -32,6 +33,7 @@ const MAX_CONFLICT_COUNT: usize = 8;
 enum DecodedBody {
     Demand(Demand),
     Activity(Activity),
+    Archive(ArchiveSummary),
 }
 
 pub struct ReceivedRecord {
@@ -47,6 +49,7 @@ impl ReceivedRecord {
         let decode_body = || match self.record.key.kind {
             RecordKind::DEMAND => Demand::decode(self.record.body()).ok().map(DecodedBody::Demand),
             RecordKind::ACTIVITY => Activity::decode(self.record.body()).ok().map(DecodedBody::Activity),
+            RecordKind::ARCHIVE => ArchiveSummary::decode(self.record.body()).ok().map(DecodedBody::Archive),
             _ => None,
         };
         self.body.get_or_init(|| decode_body().map(Box::new)).as_deref()
@@ -141,7 +144,14 @@ impl RecordTable {
     pub fn get_demand(&self, robot: NodeId) -> Option<&Demand> {
         match self.get_singleton(RecordKind::DEMAND, robot)?.get_body()? {
             DecodedBody::Demand(demand) => Some(demand),
-            DecodedBody::Activity(_) => None,
+            _ => None,
+        }
+    }
+
+    pub fn get_archive_summary(&self, station: NodeId) -> Option<&ArchiveSummary> {
+        match self.get_singleton(RecordKind::ARCHIVE, station)?.get_body()? {
+            DecodedBody::Archive(summary) => Some(summary),
+            _ => None,
         }
     }
 

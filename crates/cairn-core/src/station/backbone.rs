@@ -181,6 +181,12 @@ impl Backbone {
         self.links.get(&peer).is_some_and(|link| link.is_slow)
     }
 
+    /// Returns whether the link to `peer` has a long backlog, of which other routes deliver much too.
+    pub fn is_contended(&self, peer: NodeId) -> bool {
+        let is_refilling = |link: &Link| link.is_repairing && link.backlog_cycles > RECOVERED_BACKLOG_CYCLES;
+        self.links.get(&peer).is_some_and(|link| link.is_slow || is_refilling(link))
+    }
+
     pub fn is_ample(&self, peer: NodeId) -> bool {
         self.links.get(&peer).is_some_and(|link| link.is_ample)
     }

@@ -43,7 +43,7 @@ use self::candidates::CandidateLoader;
 use self::expedited_receipts::ExpeditedReceipts;
 use self::loader::{LoadPurpose, Loader};
 use self::placement::{HolderReport, Horizon, Placement, PlacementView, is_holder_report};
-use self::reachability::{compute_relay_window_bytes, has_live_remote_station};
+use self::reachability::{compute_relay_window_bytes, has_live_remote_station, reaches_remote_station};
 use self::redundant::RedundantLoads;
 use self::relay::planner::Relay;
 use self::relay::request::RelayRequester;
@@ -177,7 +177,7 @@ impl Station {
             let subject = RELAY_SUBJECT_BIT | get_booking_subject(&services.links[peer]);
             self.publish_booking(services, subject, &booking);
         }
-        let load = self.relay.plan_link(services, &self.backlog, peer, &self.topology);
+        let load = self.relay.plan_link(services, &self.backlog, peer, &self.topology, self.placement.holders());
         self.loader.replace_backlog(peer, load.required, load.spare);
         if let Some(class) = load.partial_class {
             let link = &mut services.links[peer];
@@ -209,8 +209,8 @@ impl Station {
     fn place_load(&mut self, services: &mut Services, load: Load) -> Vec<TransferCandidate> {
         let satellite = load.satellite;
         let now = services.context.now;
-        let horizon =
-            if has_live_remote_station(services, &self.topology) { Horizon::NextStation } else { Horizon::NextSweep };
+        let is_relaying = has_live_remote_station(services, &self.topology) && !self.relay.is_outage();
+        let horizon = if is_relaying { Horizon::NextStation } else { Horizon::NextSweep };
         let Services { context, inventory, records, links, .. } = services;
         let view = PlacementView { context, index: inventory.index(), records, horizon };
         let (budget_bytes, is_first_plan) = (load.budget_bytes, load.eligible_at.is_none());
@@ -350,8 +350,8 @@ impl Station {
             }
         }
         for link in links.select_mut(|_, role| role == Role::Station) {
-            let is_slow = self.backbone.is_slow(link.peer());
-            link.scheduler_mut().set_slow(is_slow);
+            let is_contended = self.backbone.is_contended(link.peer());
+            link.scheduler_mut().set_slow(is_contended);
         }
         self.backbone.poll_draining().for_each(|peer| links[peer].request_reconciliation());
         self.update_topology(services);
@@ -403,7 +403,7 @@ impl Station {
                     let mut candidate = create_archive_candidate(context, item, class);
                     candidate.priority.deadline =
                         key.map_or(Deadline::None, |key| self.backlog.compute_deadline(context, key, item));
-                    if self.backbone.is_slow(peer) {
+                    if self.backbone.is_behind(peer) {
                         candidate.priority.score *= replication::compute_score_jitter(context, item.alias);
                     }
                     candidate
@@ -750,9 +750,13 @@ impl RoleHandler for Station {
 
     fn list_records(&self, services: &mut Services, satellite: NodeId) -> Vec<RecordVersion> {
         let cycle_ms = services.context.cycle_ms();
-        if has_live_remote_station(services, &self.topology)
-            || !collect_targets(&services.context, &services.records).stations.is_empty()
-            || iter_coming_contacts(&services.context, satellite, Role::Satellite, cycle_ms).next().is_some()
+        let is_relaying = if self.relay.is_outage() {
+            reaches_remote_station(&services.context, &self.topology, satellite)
+        } else {
+            has_live_remote_station(services, &self.topology)
+                || !collect_targets(&services.context, &services.records).stations.is_empty()
+        };
+        if is_relaying || iter_coming_contacts(&services.context, satellite, Role::Satellite, cycle_ms).next().is_some()
         {
             // The satellite carries all records, for remote stations or for other satellites.
             return list_versions(&services.records, |received| !is_holder_report(received.record.key));

@@ -163,6 +163,10 @@ impl Placement {
         PlacementPlan { holdings: carried, ..plan }
     }
 
+    pub fn holders(&self) -> &Holders {
+        &self.holders
+    }
+
     pub fn iter_holders(&self, alias: Alias) -> impl Iterator<Item = NodeId> {
         self.holders.iter_holders(alias)
     }

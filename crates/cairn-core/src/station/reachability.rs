@@ -7,10 +7,14 @@ use cairn_model::record::RecordKind;
 
 use super::topology::Topology;
 use crate::contacts::{get_payload_rate, iter_coming_contacts};
+use crate::context::Context;
+use crate::records::spec::RECENT_CYCLES;
 use crate::services::Services;
 
 /// A station is presumed alive for this long after its health record has arrived.
 const LIVENESS_CYCLES: i64 = 8;
+/// Stations that a new link joins have exchanged their old records within this time.
+const RECORD_EXCHANGE_MS: i64 = 60_000;
 
 /// Returns `false` for a *silent* station: one whose planned link to a connected station is closed, and whose health has not
 /// arrived by another route since.
@@ -22,12 +26,16 @@ pub fn is_presumed_alive(services: &Services, topology: &Topology, station: Node
     let health = services.records.get_singleton(RecordKind::HEALTH, station);
     let health = health.filter(|health| context.is_within_cycles(health.received_at, LIVENESS_CYCLES));
     let sender_role = health.and_then(|health| health.sender_role);
+    // A connected station has then received it from a satellite or robot.
+    let is_news = health
+        .zip(topology.changed_at())
+        .is_some_and(|(health, changed_at)| health.received_at > changed_at.saturating_add(RECORD_EXCHANGE_MS));
     let has_planned_link = iter_coming_contacts(context, station, Role::Station, 0)
         .map(|contact| contact.get_peer(station))
         .any(|peer| peer == context.id() || topology.is_connected(peer));
     match sender_role {
         Some(Role::Satellite | Role::Robot) => true,
-        Some(Role::Station) => !has_planned_link,
+        Some(Role::Station) => is_news || !has_planned_link,
         None => !has_planned_link && context.is_within_cycles(context.started_at, LIVENESS_CYCLES),
     }
 }
@@ -35,6 +43,13 @@ pub fn is_presumed_alive(services: &Services, topology: &Topology, station: Node
 pub fn has_live_remote_station(services: &Services, topology: &Topology) -> bool {
     let remote_stations = topology.list_remote_stations(&services.context);
     remote_stations.into_iter().any(|station| is_presumed_alive(services, topology, station))
+}
+
+/// Returns whether `satellite` meets a remote station while the records that it takes now are recent.
+pub fn reaches_remote_station(context: &Context, topology: &Topology, satellite: NodeId) -> bool {
+    let remote_stations = topology.list_remote_stations(context);
+    iter_coming_contacts(context, satellite, Role::Station, RECENT_CYCLES * context.cycle_ms())
+        .any(|contact| remote_stations.contains(&contact.get_peer(satellite)))
 }
 
 /// Returns an upper bound of what the links of `station` can bring it before its receipts are overdue here, or 0 unless it

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use cairn_model::Timestamp;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::message::{Message, Neighbors, StationRoute};
 
@@ -56,6 +57,8 @@ pub struct Topology {
     connected: HopCounts,
     /// The routes over the links that keep up with this station's payloads.
     supplied: HopCounts,
+    /// When the keys of `connected` last changed.
+    changed_at: Option<Timestamp>,
     announcement: Neighbors,
     has_new_routes: bool,
 }
@@ -64,6 +67,11 @@ impl Topology {
     /// Returns whether open terrestrial links lead to `station`, however slow they are.
     pub fn is_connected(&self, station: NodeId) -> bool {
         self.connected.contains_key(&station)
+    }
+
+    /// Returns when a station last joined or left the connected ones.
+    pub fn changed_at(&self) -> Option<Timestamp> {
+        self.changed_at
     }
 
     /// Returns the *remote* stations: those to which no route of terrestrial links keeps up with this station's payloads.
@@ -120,7 +128,11 @@ impl Topology {
 
     /// Call it after a change of the fleet's stations.
     pub fn compute_routes(&mut self, context: &Context) {
-        self.connected = self.merge_routes(context, |peer| Some(Some(&peer.connected)));
+        let connected = self.merge_routes(context, |peer| Some(Some(&peer.connected)));
+        if !connected.keys().eq(self.connected.keys()) {
+            self.changed_at = Some(context.now);
+        }
+        self.connected = connected;
         let merge_supplied = |is_usable: fn(LinkCondition) -> bool| {
             self.merge_routes(context, |peer| {
                 is_usable(peer.condition).then(|| peer.condition.is_peer_storing.then_some(&peer.supplied))

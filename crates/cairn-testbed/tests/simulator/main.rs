@@ -7,6 +7,7 @@ mod contract;
 mod durability;
 mod faults;
 mod fixture;
+mod ground_networks;
 mod idle_senders;
 mod links;
 mod open_failures;

@@ -9,6 +9,7 @@ mod disks;
 mod eviction;
 mod fleet;
 mod forgery;
+mod ground;
 mod headers;
 mod links;
 mod reports;

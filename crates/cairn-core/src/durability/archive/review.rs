@@ -55,12 +55,8 @@ impl ArchiveView<'_> {
         self.held.get_stream(stream).is_some_and(|held| self.count_receipt(stream, station).as_ref() == Some(held))
     }
 
-    fn list_reports(&self) -> Vec<StationReport> {
-        let to_report = |station| StationReport {
-            station,
-            summary: (self.records.get_singleton(RecordKind::ARCHIVE, station))
-                .and_then(|received| ArchiveSummary::decode(received.record.body()).ok()),
-        };
+    fn list_reports(&self) -> Vec<StationReport<'_>> {
+        let to_report = |station| StationReport { station, summary: self.records.get_archive_summary(station) };
         self.iter_other_stations().map(to_report).collect()
     }
 

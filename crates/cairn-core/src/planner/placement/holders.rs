@@ -4,7 +4,7 @@
 //! satellite compares what it holds with these bits, and reports only the difference to the other stations. A station that
 //! misses a report corrects its bits at its own next contact with that satellite, and until then loads less well.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
@@ -195,6 +195,19 @@ impl Holders {
             remaining ^= bit;
             mask | if word & alias_bit == 0 { 0 } else { bit }
         })
+    }
+
+    /// Returns the members of `aliases` that none of `satellites` holds.
+    pub fn filter_unheld(&self, aliases: &AliasSet, satellites: &[NodeId]) -> AliasSet {
+        let bit_indexes = satellites.iter().filter_map(|satellite| self.get_bit_index(*satellite));
+        let bits: BTreeSet<CarrierMask> = bit_indexes.map(|index| 1 << index).collect();
+        let mut unheld = AliasSet::new();
+        for (key, word) in iter_words(aliases) {
+            let block = self.table.0.get(&key);
+            let held = block.map_or(0, |block| bits.iter().fold(0, |held, bit| held | block.get_word(*bit)));
+            unheld.set_word(key.stream, key.index, word & !held);
+        }
+        unheld
     }
 
     pub fn iter_holders(&self, alias: Alias) -> impl Iterator<Item = NodeId> {

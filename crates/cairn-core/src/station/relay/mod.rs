@@ -4,6 +4,7 @@
 //! satellite also gets redundant copies of items that lack a receipt, and on `request` robots relay them too.
 
 mod link;
+mod outage;
 pub mod planner;
 pub mod request;
 mod routes;

@@ -12,6 +12,7 @@ use cairn_model::transfer::{Priority, TransferClass};
 use prost::Message as _;
 
 use super::link::RelayLink;
+use super::outage::{are_cut_off, filter_late};
 use super::schedule::{Backlog, HORIZON_CYCLES, Holding, Pass, Schedule};
 use crate::contacts::iter_coming_contacts;
 use crate::context::Context;
@@ -20,6 +21,7 @@ use crate::forwarding::MAX_SPARE_COUNT;
 use crate::link::connection::Link;
 use crate::link::table::LinkTable;
 use crate::planner::bookings::{decode_aliases, encode_delivery};
+use crate::planner::placement::Holders;
 use crate::relay_order::{RelayWindow, hash_alias};
 use crate::robot_relay::collect_targets;
 use crate::services::Services;
@@ -149,6 +151,8 @@ pub struct Relay {
     withdrawal_timer: Timer,
     /// Whether the backlog of the last plan would fill [`POOL_PASS_COUNT`] passes like its own.
     has_excess_backlog: bool,
+    /// Whether the last plan was for stations that are cut off, and lack more than can be ranked. See [`super::outage`].
+    is_outage: bool,
 }
 
 impl Relay {
@@ -165,15 +169,18 @@ impl Relay {
         self.has_excess_backlog
     }
 
+    pub fn is_outage(&self) -> bool {
+        self.is_outage
+    }
+
     pub fn is_relaying(&self, peer: NodeId) -> bool {
         self.links.get(&peer).is_some_and(|link| link.is_relaying)
     }
 
     /// Returns whether the last plan for `link` chose from an overload, and still fills the pass, so that another gains little.
     pub fn is_saturated(&self, context: &Context, link: &Link) -> bool {
-        self.links.get(&link.peer()).is_some_and(|state| state.is_limited)
-            && link.queue().get_waiting_class_bytes(TransferClass::Replication)
-                > link.budget().get_planning_bytes(context.now)
+        let Some(state) = self.links.get(&link.peer()).filter(|state| state.is_limited) else { return false };
+        link.queue().get_waiting_class_bytes(state.get_class()) > link.budget().get_planning_bytes(context.now)
     }
 
     /// Notes that a peer has been granted `alias` in a class other than the archive class.
@@ -265,6 +272,7 @@ impl Relay {
         groups: &ReplicationBacklog,
         peer: NodeId,
         topology: &Topology,
+        holders: &Holders,
     ) -> RelayLoad {
         let stations = topology.list_remote_stations(&services.context);
         let mut state = self.links.remove(&peer).unwrap_or_default();
@@ -288,6 +296,7 @@ impl Relay {
         state.has_slow_link = running.keys().any(|station| services.links.get(*station).is_some());
         state.targets = running.keys().copied().collect();
         state.is_relaying = !running.is_empty();
+        state.is_spare = false;
         state.urgencies.clear();
         state.sample_window = None;
         state.exposed = ExposedCopies::default();
@@ -308,9 +317,17 @@ impl Relay {
             self.has_excess_backlog = !state.has_slow_link && pass_count >= POOL_PASS_COUNT;
             state.is_limited =
                 state.has_slow_link || state.window.has_excess_backlog || pass_count >= MAX_RANKED_PASS_COUNT;
+            self.is_outage = pass_count >= MAX_RANKED_PASS_COUNT
+                && aliases.len() > MAX_SPARE_COUNT
+                && are_cut_off(context, topology, &state.targets);
             let plan = LoadPlan { services, groups, satellite: peer, receipts: &running };
             let exposed = plan.select_exposed_copies(&aliases);
-            if state.is_limited {
+            if self.is_outage {
+                let late = filter_late(context, holders, peer, &running, &aliases);
+                state.is_spare = late.is_empty();
+                let sampled = if state.is_spare { aliases } else { late };
+                plan.sample_backlog(&mut state, sampled);
+            } else if state.is_limited {
                 plan.sample_backlog(&mut state, aliases);
             } else {
                 plan.rank_backlog(&mut state, schedule, &aliases, &unsaved);
@@ -320,6 +337,7 @@ impl Relay {
         } else {
             self.schedule = None;
             self.has_excess_backlog = false;
+            self.is_outage = false;
             self.relayed = AliasSet::new();
         }
         let link = &mut services.links[peer];
@@ -329,15 +347,15 @@ impl Relay {
         if !has_silent_target {
             missing_at_silent = AliasSet::new();
         }
-        let partial_class = state
-            .is_relaying
-            .then_some(TransferClass::Replication)
-            .or(has_silent_target.then_some(TransferClass::Spare));
+        let partial_class =
+            state.is_relaying.then_some(state.get_class()).or(has_silent_target.then_some(TransferClass::Spare));
         let unsent = missing_at_silent.difference(link.holdings()).difference(&required);
         let spare = groups.select_for_relay(state.window, &unsent, MAX_SPARE_COUNT);
         link.scheduler_mut().rerank(services.context.now, |transfer| match transfer.priority.class {
             TransferClass::Replication => state.compute_priority(&services.context, &transfer.item, peer),
-            TransferClass::Spare if !spare.contains(transfer.item.alias) => None,
+            TransferClass::Spare if !spare.contains(transfer.item.alias) => {
+                state.compute_priority(&services.context, &transfer.item, peer).filter(|_| state.is_spare)
+            }
             _ => Some(transfer.priority),
         });
         self.links.insert(peer, state);
