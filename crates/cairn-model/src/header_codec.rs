@@ -20,7 +20,7 @@
 //! 3. Per tile: `cell count << 2`, plus 2 if another tile follows and 1 if Δ tile does. Then the gaps between up to 43
 //!    cells, or a mask of 43 bytes, or nothing for all 343.
 //!
-//! Two fields of their own, which release 0.3.0 skips, have bytes 2 to 7 of each id, and each footprint: Δ of twice
+//! Two fields of their own have bytes 2 to 7 of each id, and each footprint: Δ of twice
 //! `lat` plus 1 for an outline, Δ `lon`, the radius as above, and any outline as in a header.
 
 mod footprint_rows;
@@ -77,10 +77,10 @@ pub struct CompactBlock {
     /// Parts whose rows are summaries.
     #[prost(message, repeated, tag = "5")]
     pub summary_parts: Vec<Part>,
-    /// See [`crate::header_block::HeaderBlock::select_global_bits`]. Release 0.3.0 ignores it.
+    /// See [`crate::header_block::HeaderBlock::select_global_bits`].
     #[prost(fixed64, tag = "6")]
     pub global_bits: u64,
-    /// The corrections whose kinds the sender's manifest lacks, which no part can name. Release 0.3.0 ignores them.
+    /// The corrections whose kinds the sender's manifest lacks, which no part can name.
     #[prost(bytes = "bytes", repeated, tag = "7")]
     pub envelopes: Vec<Bytes>,
 }
@@ -102,10 +102,10 @@ pub struct Part {
     /// Replaces the other fields in a part of a group that the sender has left out.
     #[prost(bytes = "bytes", tag = "3")]
     hash: Bytes,
-    /// In a part of summaries: six bytes for each row, or none.
+    /// In a part of summaries: six bytes for each row.
     #[prost(bytes = "bytes", tag = "4")]
     id_suffixes: Bytes,
-    /// In a part of summaries: a footprint for each row, or none.
+    /// In a part of summaries: a footprint for each row.
     #[prost(bytes = "bytes", tag = "5")]
     footprints: Bytes,
 }
@@ -149,10 +149,9 @@ impl Part {
     pub fn from_summaries<'a>(summaries: impl IntoIterator<Item = &'a Summary>) -> Vec<Self> {
         let mut encoders: BTreeMap<_, SummaryEncoder> = BTreeMap::new();
         for summary in summaries {
-            let key = (summary.kind, summary.get_id_prefix().is_some(), summary.get_footprint().is_some());
-            encoders.entry(key).or_default().append_summary(summary);
+            encoders.entry(summary.kind).or_default().append_summary(summary);
         }
-        encoders.into_iter().map(|((kind, ..), encoder)| encoder.into_part(kind)).collect()
+        encoders.into_iter().map(|(kind, encoder)| encoder.into_part(kind)).collect()
     }
 
     fn new(kind: KindId, rows: Vec<u8>) -> Self {
@@ -198,6 +197,11 @@ impl Part {
             let names = signer.list_displaced_names(key.stream.source());
             names.iter().find_map(|name| verify_source(Some(name)).ok()).ok_or(error)
         })
+    }
+
+    /// Returns whether this part of summaries has passed through release 0.3.0, and so cannot be decoded.
+    pub fn lacks_footprints(&self) -> bool {
+        self.footprints.is_empty() || self.id_suffixes.is_empty()
     }
 
     /// Returns the rows of one of [`CompactBlock::summary_parts`].

@@ -7,10 +7,7 @@
 mod missing;
 mod unknown;
 
-use std::ops::RangeInclusive;
-
 use rustc_hash::{FxHashMap, FxHashSet};
-use smallvec::SmallVec;
 
 pub use self::missing::MissingPayload;
 pub use self::unknown::UploadGap;
@@ -82,19 +79,12 @@ pub struct KindAmounts {
 /// The fields that an item and a summary share.
 struct Capture<'a> {
     stream: StreamId,
-    id_prefix: Option<u64>,
+    id_prefix: u64,
     kind: KindId,
     captured_at: Timestamp,
     importance: f64,
     size_bytes: u32,
     cells: &'a Coverage,
-}
-
-/// What every summary has of an observation: its source, its rounded capture time, and 16 bits of its id.
-type ScanKey = (NodeId, Timestamp, u16);
-
-fn get_scan_key(source: NodeId, captured_at: Timestamp, id_prefix: u64) -> ScanKey {
-    (source, Summary::round_time(captured_at), (id_prefix >> 48) as u16)
 }
 
 /// Accumulates the observations of one query. The caller adds the items, one per id, and then the summaries.
@@ -109,8 +99,8 @@ pub struct KnownCoverage<'a> {
     tiles: FxHashMap<(KindId, Tile), TileValues>,
     /// By [`KindId`], without the cells of `tiles` and their values.
     amounts: Vec<KindAmounts>,
-    /// The possible id prefixes of each added scan. One id can have an item and a summary, and several aliases.
-    scan_ids: FxHashMap<ScanKey, SmallVec<[RangeInclusive<u64>; 1]>>,
+    /// The id prefix of each added scan. One id can have an item and a summary, and several aliases.
+    scan_ids: FxHashSet<u64>,
     /// A scan with one of these id prefixes is counted, but has no value and covers nothing.
     superseded_ids: FxHashSet<u64>,
     /// `None` unless [`Self::with_missing`] was called.
@@ -129,7 +119,7 @@ impl<'a> KnownCoverage<'a> {
             newest_age_ms: None,
             tiles: FxHashMap::default(),
             amounts,
-            scan_ids: FxHashMap::default(),
+            scan_ids: FxHashSet::default(),
             superseded_ids: FxHashSet::default(),
             missing: None,
         }
@@ -139,8 +129,7 @@ impl<'a> KnownCoverage<'a> {
     /// all that it has added, and returns true.
     pub fn supersede_ids(&mut self, id_prefixes: impl IntoIterator<Item = u64>) -> bool {
         let added_ids = FxHashSet::from_iter(id_prefixes);
-        let is_superseded = |ids: &RangeInclusive<u64>| added_ids.contains(ids.start());
-        let is_outdated = !added_ids.is_empty() && self.scan_ids.values().flatten().any(is_superseded);
+        let is_outdated = !self.scan_ids.is_disjoint(&added_ids);
         if is_outdated {
             let (superseded_ids, missing) =
                 (std::mem::take(&mut self.superseded_ids), self.missing.as_ref().map(|_| Vec::new()));
@@ -158,22 +147,12 @@ impl<'a> KnownCoverage<'a> {
     pub fn add_item(&mut self, item: &Item, is_on_board: bool) {
         if let Some(kind) = item.kind.filter(|_| !self.fleet.retractions.contains(item)) {
             let Item { id_prefix, captured_at, size_bytes, ref cells, .. } = *item;
-            let (source, importance) = (item.alias.stream.source(), item.importance.into());
+            let importance = item.importance.into();
             if !self.fleet.model.is_distinct(item.kind) {
-                self.scan_ids
-                    .entry(get_scan_key(source, captured_at, id_prefix))
-                    .or_default()
-                    .push(id_prefix..=id_prefix);
+                self.scan_ids.insert(id_prefix);
             }
-            let capture = Capture {
-                stream: item.alias.stream,
-                id_prefix: Some(id_prefix),
-                kind,
-                captured_at,
-                importance,
-                size_bytes,
-                cells,
-            };
+            let capture =
+                Capture { stream: item.alias.stream, id_prefix, kind, captured_at, importance, size_bytes, cells };
             self.add_capture(&capture, is_on_board);
         }
     }
@@ -181,23 +160,19 @@ impl<'a> KnownCoverage<'a> {
     /// Returns false for a summary whose observation has been added, is retracted, was captured before `since`, or is of a
     /// kind that has become distinct.
     pub fn accepts_summary(&self, summary: &Summary, since: Option<Timestamp>) -> bool {
-        let ids = summary.get_id_prefixes();
-        let added = self.scan_ids.get(&get_scan_key(summary.alias.stream.source(), summary.captured_at, *ids.start()));
         Some(summary.captured_at) >= since
             && !self.fleet.model.is_distinct(Some(summary.kind))
-            && !added.into_iter().flatten().any(|other| other.start() <= ids.end() && ids.start() <= other.end())
+            && !self.scan_ids.contains(&summary.id_prefix)
             && !summary.is_retracted(&self.fleet.retractions)
     }
 
     /// Leaves out a summary that it does not [accept](Self::accepts_summary).
     pub fn add_summary(&mut self, summary: &Summary, since: Option<Timestamp>) {
         if self.accepts_summary(summary, since) {
-            let Summary { kind, captured_at, ref cells, .. } = *summary;
+            let Summary { kind, captured_at, id_prefix, ref cells, .. } = *summary;
             let (importance, size_bytes) = (summary.get_importance(), summary.get_size_bytes());
-            let (source, ids, id_prefix) =
-                (summary.alias.stream.source(), summary.get_id_prefixes(), summary.get_id_prefix());
-            self.scan_ids.entry(get_scan_key(source, captured_at, *ids.start())).or_default().push(ids);
             let stream = summary.alias.stream;
+            self.scan_ids.insert(id_prefix);
             self.add_capture(&Capture { stream, id_prefix, kind, captured_at, importance, size_bytes, cells }, false);
         }
     }
@@ -209,11 +184,9 @@ impl<'a> KnownCoverage<'a> {
             amount.observation_count += 1;
             amount.size_bytes += u64::from(capture.size_bytes);
         }
-        let is_superseded =
-            !kind.is_distinct && capture.id_prefix.is_some_and(|prefix| self.superseded_ids.contains(&prefix));
+        let is_superseded = !kind.is_distinct && self.superseded_ids.contains(&capture.id_prefix);
         // An unconfirmed observation on board would conceal that another robot's is missing.
-        if is_superseded || self.fleet.retractions.is_unconfirmed(capture.id_prefix.unwrap_or_default(), capture.stream)
-        {
+        if is_superseded || self.fleet.retractions.is_unconfirmed(capture.id_prefix, capture.stream) {
             return;
         }
         let is_own = capture.stream.source() == self.node;
@@ -309,7 +282,7 @@ mod tests {
     use crate::alias::Alias;
     use crate::fleet::UnconfirmedSource;
     use crate::grid::{Position, Resolution, compute_coverage};
-    use crate::header_codec::tests::{create_fleet, remove_id_suffix};
+    use crate::header_codec::tests::create_fleet;
     use crate::plan::{Contact, ContactPlan};
 
     fn create_item(source: u16, radius_m: f64, importance: f32) -> Item {
@@ -395,7 +368,7 @@ mod tests {
         let create_summary = |sequence, id_prefix| {
             Summary::from_item(&Item { alias: Alias { sequence, ..item.alias }, id_prefix, ..item.clone() }).unwrap()
         };
-        let repeats = [create_summary(1, item.id_prefix), remove_id_suffix(&create_summary(2, item.id_prefix))];
+        let repeats = [create_summary(1, item.id_prefix), create_summary(2, item.id_prefix)];
         for is_held in [false, true] {
             let mut known = KnownCoverage::new(&region, &fleet, NodeId(0), 0, UploadGap::default());
             is_held.then(|| known.add_item(&item, true));

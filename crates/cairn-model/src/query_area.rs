@@ -110,11 +110,6 @@ impl QueryArea {
         &self.region
     }
 
-    /// The part of `region` whose centres lie in the ground. An observation that covers one of these cells matches.
-    pub fn inner_region(&self) -> &Region {
-        &self.inner_region
-    }
-
     /// Every matching observation has one of its [`Footprint::compute_touched_cells`] in this superset of `region`.
     pub fn search_region(&self) -> &Arc<Region> {
         &self.search_region

@@ -247,9 +247,7 @@ impl Store {
     pub fn visit_summaries(&self, region: &Region, mut visit: impl FnMut(Summary)) -> Result<()> {
         let (fleet, tiles) = (self.volume().get_fleet(), Vec::from_iter(region.tiles.keys().copied()));
         let mut visit_match = |summary: Summary| {
-            if summary.cells.overlaps(region)
-                || summary.get_footprint().is_some_and(|footprint| footprint.outline.is_some())
-            {
+            if summary.cells.overlaps(region) || summary.get_footprint().outline.is_some() {
                 visit(summary);
             }
         };

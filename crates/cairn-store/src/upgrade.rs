@@ -43,13 +43,13 @@ pub fn read_index_bytes(connection: &Connection) -> Result<u64> {
 }
 
 /// Returns an upper bound of the free space that a migration needs: it may rewrite every page, and add as many. From release
-/// 0.3.0 on, only the blocks that have headers may change. Each takes its page and a new one in the log, and that in the index.
+/// 0.3.0 on, only the blocks that have headers or summaries may change. Each takes its page and a new one in the log, and that in the index.
 pub fn estimate_required_bytes(connection: &Connection, config: &StoreConfig) -> Result<u64> {
     let max_bytes = 2 * read_index_bytes(connection)? + NEW_TABLE_BYTES;
     if !needs_only_small_migrations(connection, config)? {
         return Ok(max_bytes);
     }
-    let sql = "SELECT count(*) FROM (SELECT DISTINCT stream, sequence / 64 FROM headers)";
+    let sql = "SELECT count(*) FROM (SELECT stream, sequence / 64 FROM headers UNION SELECT stream, block FROM header_blocks)";
     let block_count: u32 = connection.query_row(sql, [], |row| row.get(0))?;
     Ok(max_bytes.min(3 * PAGE_BYTES as u64 * u64::from(block_count) + NEW_TABLE_BYTES))
 }

@@ -20,6 +20,10 @@ impl FootprintRow {
         Self { position: metadata.position, radius_mm: metadata.radius_mm, outline }
     }
 
+    pub fn from_position(position: Position) -> Self {
+        Self { position, radius_mm: 0, outline: None }
+    }
+
     pub fn to_footprint(&self) -> Footprint<'_> {
         let radius_m = f64::from(self.radius_mm) / 1000.0;
         Footprint { position: self.position, radius_m, outline: self.outline.as_deref() }

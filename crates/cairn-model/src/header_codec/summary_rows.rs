@@ -1,7 +1,6 @@
 //! Summaries as rows of about 12 bytes, each with 6 more bytes of its id and its footprint beside it.
 
 use std::borrow::Cow;
-use std::ops::RangeInclusive;
 
 use bytes::{Buf, BufMut};
 use h3o::CellIndex;
@@ -45,12 +44,9 @@ pub struct Summary {
     /// Rounded up to a multiple of [`SUMMARY_TIME_STEP_MS`].
     pub captured_at: Timestamp,
     pub cells: Coverage,
-    /// The first two bytes of the id.
-    id_prefix: u16,
-    /// The next six. Release 0.3.0 neither writes nor relays them.
-    id_suffix: Option<[u8; ID_SUFFIX_BYTES]>,
-    /// Release 0.3.0 neither writes nor relays it.
-    footprint: Option<FootprintRow>,
+    /// See [`Item::id_prefix`].
+    pub id_prefix: u64,
+    footprint: FootprintRow,
     importance_code: u8,
     size_code: u8,
 }
@@ -58,20 +54,19 @@ pub struct Summary {
 impl Summary {
     /// Returns `None` for a kind that the manifest lacks.
     pub fn from_envelope(envelope: &Envelope, fleet: &Fleet) -> Option<Self> {
-        let footprint = Some(FootprintRow::from_metadata(&envelope.header().metadata));
+        let footprint = FootprintRow::from_metadata(&envelope.header().metadata);
         Some(Self { footprint, ..Self::from_item(&envelope.to_item(fleet))? })
     }
 
-    /// As [`Self::from_envelope`], without a footprint.
+    /// As [`Self::from_envelope`], with the footprint of a point.
     pub fn from_item(item: &Item) -> Option<Self> {
         Some(Self {
             alias: item.alias,
             kind: item.kind?,
             captured_at: Self::round_time(item.captured_at),
             cells: item.cells.clone(),
-            id_prefix: (item.id_prefix >> 48) as u16,
-            id_suffix: item.id_prefix.to_be_bytes().last_chunk().copied(),
-            footprint: None,
+            id_prefix: item.id_prefix,
+            footprint: FootprintRow::from_position(item.position),
             importance_code: (f64::from(item.importance).log2() * IMPORTANCE_STEPS).round() as u8,
             size_code: (f64::from(item.size_bytes).log2() * SIZE_STEPS).round() as u8,
         })
@@ -82,31 +77,15 @@ impl Summary {
         captured_at + (-captured_at).rem_euclid(SUMMARY_TIME_STEP_MS)
     }
 
-    /// Returns the values that [`Item::id_prefix`] can have.
-    pub fn get_id_prefixes(&self) -> RangeInclusive<u64> {
-        let build_prefix = |unknown_byte| {
-            let suffix = self.id_suffix.unwrap_or([unknown_byte; ID_SUFFIX_BYTES]);
-            suffix.into_iter().fold(self.id_prefix.into(), |prefix: u64, byte| prefix << 8 | u64::from(byte))
-        };
-        build_prefix(0)..=build_prefix(u8::MAX)
+    pub fn get_footprint(&self) -> Footprint<'_> {
+        self.footprint.to_footprint()
     }
 
-    /// Returns [`Item::id_prefix`], unless the summary has passed through a node of release 0.3.0.
-    pub fn get_id_prefix(&self) -> Option<u64> {
-        self.id_suffix.map(|_| *self.get_id_prefixes().start())
-    }
-
-    /// Returns `None` if the summary has passed through a node of release 0.3.0.
-    pub fn get_footprint(&self) -> Option<Footprint<'_>> {
-        self.footprint.as_ref().map(FootprintRow::to_footprint)
-    }
-
-    /// Returns [`Footprint::compute_touched_cells`]. Without a footprint, it returns the covered cells.
+    /// Returns [`Footprint::compute_touched_cells`].
     pub fn compute_touched_cells(&self, resolution: Resolution) -> Cow<'_, Coverage> {
-        match self.get_footprint().filter(|footprint| footprint.outline.is_some()) {
-            Some(footprint) => {
-                Cow::Owned(footprint.compute_touched_cells(&mut Rasterizer::for_single_footprint(resolution)))
-            }
+        let footprint = self.get_footprint();
+        match footprint.outline {
+            Some(_) => Cow::Owned(footprint.compute_touched_cells(&mut Rasterizer::for_single_footprint(resolution))),
             None => Cow::Borrowed(&self.cells),
         }
     }
@@ -123,7 +102,7 @@ impl Summary {
 
     /// A retracted period also matches the summaries within a second of it.
     pub fn is_retracted(&self, retractions: &Retractions) -> bool {
-        retractions.id_prefixes.range(self.get_id_prefixes()).next().is_some()
+        retractions.id_prefixes.contains(&self.id_prefix)
             // A summary names no source, and counting a retracted one only lowers the estimate of recall.
             || retractions.iter_periods(self.alias.stream).any(|period| {
                 !retractions.lacks_source(self.alias.stream)
@@ -153,11 +132,11 @@ impl SummaryEncoder {
     /// Appends the row of `summary`, and returns its length with those of its id's suffix and its footprint.
     pub fn append_summary(&mut self, summary: &Summary) -> usize {
         let start = self.count_bytes();
-        summary.footprint.iter().for_each(|row| self.footprint_codec.append_row(&mut self.footprints, row));
-        self.id_suffixes.extend(summary.id_suffix.iter().flatten());
+        self.footprint_codec.append_row(&mut self.footprints, &summary.footprint);
+        self.id_suffixes.put_uint(summary.id_prefix, ID_SUFFIX_BYTES);
         let offset = (summary.alias.sequence % WORD_BITS) as u8;
         self.rows.put_slice(&[offset, summary.importance_code, summary.size_code]);
-        self.rows.put_u16(summary.id_prefix);
+        self.rows.put_u16((summary.id_prefix >> (8 * ID_SUFFIX_BYTES)) as u16);
         append_delta(&mut self.rows, &mut self.previous_step, summary.captured_at / SUMMARY_TIME_STEP_MS);
         let mut tiles = summary.cells.iter_tiles().peekable();
         while let Some((tile, mask)) = tiles.next() {
@@ -228,11 +207,9 @@ impl<'a> SummaryDecoder<'a> {
     fn read_summary(&mut self) -> Result<Summary, FieldError> {
         let alias = self.key.to_alias(insert_offset(&mut self.bits, self.rows.try_get_u8()?)?);
         let (importance_code, size_code) = (self.rows.try_get_u8()?, self.rows.try_get_u8()?);
-        let id_prefix = self.rows.try_get_u16()?;
-        let id_suffix = self.id_suffixes.split_off(..ID_SUFFIX_BYTES).and_then(|bytes| bytes.try_into().ok());
-        let footprint = (!self.footprints.is_empty())
-            .then(|| self.footprint_codec.read_row(&mut self.footprints, self.resolution))
-            .transpose()?;
+        let id_prefix = u64::from(self.rows.try_get_u16()?) << (8 * ID_SUFFIX_BYTES)
+            | self.id_suffixes.try_get_uint(ID_SUFFIX_BYTES)?;
+        let footprint = self.footprint_codec.read_row(&mut self.footprints, self.resolution)?;
         let captured_at = read_delta(&mut self.rows, &mut self.previous_step)?.saturating_mul(SUMMARY_TIME_STEP_MS);
         let mut tiles = SmallVec::<[(Tile, CellMask); 3]>::new();
         loop {
@@ -252,7 +229,6 @@ impl<'a> SummaryDecoder<'a> {
                     captured_at,
                     cells,
                     id_prefix,
-                    id_suffix,
                     footprint,
                     importance_code,
                     size_code,

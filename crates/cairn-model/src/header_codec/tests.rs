@@ -116,27 +116,15 @@ fn rows_without_signatures_are_rejected_outside_a_group() {
     assert!(sign_group(4).0.parts[0].verify_headers(KEY, &create_fleet(), &HashSigner).is_err());
 }
 
-/// Returns `summary` as a node of release 0.3.0 relays it.
-pub fn remove_id_suffix(summary: &Summary) -> Summary {
-    let part =
-        Part { id_suffixes: Bytes::new(), footprints: Bytes::new(), ..Part::from_summaries([summary]).remove(0) };
-    let key = BlockKey::from_alias(summary.alias);
-    part.decode_summaries(key, &create_fleet()).unwrap().next().unwrap().unwrap()
-}
-
 #[test]
-fn summaries_with_and_without_the_suffix_of_their_ids_share_a_block() {
+fn a_summary_without_its_footprint_or_the_suffix_of_its_id_is_refused() {
     let fleet = create_fleet();
-    let mut summaries =
-        [0, 1, 2].map(|offset| Summary::from_envelope(&sign_envelope(offset, create_metadata(0)), &fleet).unwrap());
-    summaries[1] = remove_id_suffix(&summaries[1]);
-    let parts = Part::from_summaries(&summaries);
-    let mut decoded =
-        Vec::from_iter(parts.iter().flat_map(|part| part.decode_summaries(KEY, &fleet).unwrap().flatten()));
-    decoded.sort_by_key(|summary| summary.alias);
-    assert_eq!(decoded, summaries);
-    assert_eq!(summaries.each_ref().map(|summary| summary.get_footprint().is_some()), [true, false, true]);
-    assert_eq!(summaries.map(|summary| summary.get_id_prefix().is_some()), [true, false, true]);
+    let summary = Summary::from_envelope(&sign_envelope(0, create_metadata(0)), &fleet).unwrap();
+    let whole = Part::from_summaries([&summary]).remove(0);
+    assert!(!whole.lacks_footprints());
+    for part in [Part { id_suffixes: Bytes::new(), ..whole.clone() }, Part { footprints: Bytes::new(), ..whole }] {
+        assert!(part.lacks_footprints() && part.decode_summaries(KEY, &fleet).unwrap().next().unwrap().is_err());
+    }
 }
 
 #[test]
@@ -154,23 +142,6 @@ fn a_summary_restores_its_outline_and_refuses_one_beyond_its_radius() {
         (Vec::new(), footprint_rows::FootprintRow::from_metadata(&Metadata { radius_mm: 1000, ..line }));
     footprint_rows::FootprintCodec::default().append_row(&mut footprints, &row);
     assert_eq!(decode_part(&Part { footprints: footprints.into(), ..part }).unwrap_err().field, "radius_m");
-}
-
-/// A robot lists only the summaries in the zones that it requests, so it gets one that it files elsewhere at each request.
-#[test]
-#[should_panic(expected = "release 0.3.0 files the summary under another zone")]
-fn the_summary_of_a_thin_line_has_one_zone_with_and_without_its_footprint() {
-    let (mut fleet, disc) = (create_fleet(), create_metadata(0));
-    fleet.model.kinds[0].is_distinct = false;
-    for step in 1..40 {
-        let end = Position { lon_e7: disc.position.lon_e7 + 40_000 * step, ..disc.position };
-        let outline = Some(crate::footprint::Outline::Line { vertices: vec![disc.position, end], width_mm: 0 });
-        let line = sign_envelope(0, Metadata { outline, radius_mm: 9_000_000, ..disc.clone() });
-        let (summary, resolution) = (Summary::from_envelope(&line, &fleet).unwrap(), fleet.model.resolution);
-        let [relayed_zone, zone] = [remove_id_suffix(&summary), summary]
-            .map(|summary| crate::zone::Zone::for_cells(&summary.compute_touched_cells(resolution), resolution));
-        assert_eq!(relayed_zone, zone, "release 0.3.0 files the summary under another zone");
-    }
 }
 
 fn generate_metadata() -> impl Strategy<Value = Metadata> {

@@ -4,10 +4,8 @@ use std::collections::BTreeMap;
 
 use cairn_client::{KindCoverage, KnownAmount};
 use cairn_model::Timestamp;
-use cairn_model::alias::AliasSet;
 use cairn_model::completeness::{AreaMarks, ClaimBounds, Completeness, HeaderExtent, UNLIMITED_SINCE, find_latest_gap};
 use cairn_model::fleet::{Fleet, NodeId, Role};
-use cairn_model::header_codec::Summary;
 use cairn_model::known_coverage::{KindAmounts, KnownCoverage, estimate_recall};
 use cairn_model::query_area::{Matcher, QueryArea};
 use cairn_store::{AreaScan, Holding, ScanFilter, Store, StoreError, StoredCorrection};
@@ -55,36 +53,16 @@ pub fn complete_known(
     store.visit_summaries(area.search_region(), |summary| {
         if filter.kinds.is_none_or(|kinds| kinds.contains(&summary.kind))
             && known.accepts_summary(&summary, filter.captured_since)
-            && match summary.get_footprint() {
-                Some(footprint) => matcher.match_footprint(footprint, Some(summary.cells.clone())).is_some(),
-                None => summary.cells.overlaps(area.region()),
-            }
+            && matcher.match_footprint(summary.get_footprint(), Some(summary.cells.clone())).is_some()
         {
             summaries.push(summary);
         }
     })?;
-    let outside = collect_outside_payloads(store, area, &summaries)?;
-    summaries.retain(|summary| !outside.contains(summary.alias));
-    let corrections = store.find_corrections_by_prefix(summaries.iter().filter_map(Summary::get_id_prefix))?;
+    let corrections = store.find_corrections_by_prefix(summaries.iter().map(|summary| summary.id_prefix))?;
     // These ids differ from all that `known` has, so it keeps its items.
     known.supersede_ids(list_predecessors(corrections));
     summaries.iter().for_each(|summary| known.add_summary(summary, filter.captured_since));
     Ok(())
-}
-
-/// Returns those of `summaries` without footprints whose held payloads show that they lie beside the ground in a cell that it crosses.
-fn collect_outside_payloads(store: &Store, area: &QueryArea, summaries: &[Summary]) -> Result<AliasSet, StoreError> {
-    let uncertain = summaries
-        .iter()
-        .filter(|summary| summary.get_footprint().is_none() && !summary.cells.overlaps(area.inner_region()));
-    let mut envelopes = store.read_available_envelopes(uncertain.map(|summary| summary.alias))?;
-    let mut matcher = Matcher::new(area);
-    envelopes.retain(|envelope| {
-        envelope
-            .as_ref()
-            .is_some_and(|envelope| matcher.match_footprint(envelope.header().metadata.get_footprint(), None).is_none())
-    });
-    Ok(envelopes.iter().flatten().map(|envelope| envelope.alias()).collect())
 }
 
 /// `station_claim` has a station's bounds from before the scan of `matches`, and its gaps during it. It is `None` if the

@@ -1,6 +1,6 @@
 //! What the table of headers keeps per block of 64 aliases: its index, its signed groups and its summaries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, StreamId};
@@ -254,6 +254,27 @@ pub fn derive_blocks(connection: &Connection, fleet: &Fleet) -> Result<()> {
     connection.execute("UPDATE header_state SET indexed_kind_count = ?", [indexed_kind_count])?;
     let mut changed = blocks.iter().filter(|(key, block)| stored.get(key) != Some(block));
     changed.try_for_each(|(key, block)| write_block(connection, *key, block))
+}
+
+/// Deletes the summaries of each block that has one of release 0.3.0, and withdraws the marks that covered them. The
+/// node then copies them from its payloads, or requests them again.
+pub fn delete_incomplete_summaries(connection: &Connection, fleet: &Fleet) -> Result<()> {
+    let mut keys = BTreeSet::new();
+    for block in connection.prepare("SELECT content FROM header_summaries")?.query_and_then([], decode_column)? {
+        let block: CompactBlock = block?;
+        if block.summary_parts.iter().any(Part::lacks_footprints) {
+            keys.insert(block.get_key().map_err(StoreError::from_index_damage)?);
+        }
+    }
+    if keys.is_empty() {
+        return Ok(());
+    }
+    for key in keys.into_iter().map(to_columns) {
+        connection.prepare_cached("DELETE FROM header_summaries WHERE stream = ? AND block = ?")?.execute(key)?;
+        connection.prepare_cached("DELETE FROM header_blocks WHERE stream = ? AND block = ?")?.execute(key)?;
+    }
+    connection.execute("UPDATE header_state SET marks = x''", [])?;
+    derive_blocks(connection, fleet)
 }
 
 /// Moves each correction from [`FALLBACK_KIND`] to its own kind, if `fleet` has that. Returns the blocks that have changed.

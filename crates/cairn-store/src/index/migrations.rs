@@ -21,6 +21,7 @@ enum Backfill {
     LiveStreams,
     SpatialRows,
     HeaderBlocks,
+    IncompleteSummaries,
 }
 
 struct Migration {
@@ -44,10 +45,12 @@ const MIGRATIONS: &[Migration] = &[
     Migration { sql: include_str!("migrations/unindexed_headers.sql"), backfill: Some(Backfill::HeaderBlocks) },
     Migration { sql: include_str!("migrations/repeated_ids.sql"), backfill: None },
     Migration { sql: include_str!("migrations/forgotten_corrections.sql"), backfill: None },
+    // Release 0.4.0 kept the summaries that release 0.3.0 had relayed without their footprints.
+    Migration { sql: "", backfill: Some(Backfill::IncompleteSummaries) },
 ];
 
-/// The schema versions, from that of release 0.3.0 on, whose migration writes only new tables, single rows and `header_blocks`.
-const SMALL_MIGRATION_VERSIONS: std::ops::Range<usize> = 9..13;
+/// The schema versions, from that of release 0.3.0 on, whose migration writes only new tables, single rows and the rows of blocks.
+const SMALL_MIGRATION_VERSIONS: std::ops::Range<usize> = 9..14;
 
 /// Refuses an index that a newer release has migrated further.
 fn list_missing_migrations(connection: &Connection, config: &StoreConfig) -> Result<&'static [Migration]> {
@@ -89,6 +92,9 @@ pub fn migrate_schema(
         match backfill {
             Backfill::LiveStreams => super::streams::mark_all_live(&transaction, config, records)?,
             Backfill::HeaderBlocks => super::header_blocks::derive_blocks(&transaction, &config.fleet)?,
+            Backfill::IncompleteSummaries => {
+                super::header_blocks::delete_incomplete_summaries(&transaction, &config.fleet)?
+            }
             Backfill::SpatialRows => derive_spatial_rows(&transaction, config, records)?,
         }
     }

@@ -98,6 +98,27 @@ fn headers_that_a_migration_could_not_index_are_indexed_once_the_manifest_has_th
     assert_eq!(count_headers(&[0, usize::MAX, usize::MAX]), [0, expected, expected]);
 }
 
+#[test]
+fn a_migration_deletes_the_summaries_without_footprints_and_the_marks_that_covered_them() {
+    for (release, has_footprints) in [("4119570", false), ("6ddc201", true)] {
+        let directory = tempfile::tempdir().unwrap();
+        let Bundle { config, id, assembler, .. } =
+            Bundle::load(&copy_bundle(release, "other", directory.path())).unwrap();
+        let count_rows = |table: &str| {
+            let index = rusqlite::Connection::open(config.data_directory.join("index.sqlite")).unwrap();
+            index.query_row(&format!("SELECT count(*) FROM {table}"), [], |row| row.get::<_, u32>(0)).unwrap()
+        };
+        let store_config = StoreConfig::new(&config.data_directory, id, assembler.get_fleet(), config.storage_bytes);
+        let headers = Store::open(&store_config).unwrap().1.headers;
+        let blocks = || headers.blocks.iter().map(|(_, block)| block);
+        assert_eq!(blocks().any(|block| block.summary_bits != 0), has_footprints, "{release}");
+        assert_eq!(count_rows("header_summaries"), if has_footprints { 3 } else { 0 }, "{release}");
+        assert_eq!(headers.marks.marks.is_empty(), !has_footprints, "{release}");
+        let header_count: u32 = blocks().map(|block| block.get_header_bits().count_ones()).sum();
+        assert!(header_count > 0 && header_count == count_rows("headers"), "{release} has {header_count} headers");
+    }
+}
+
 /// A bundle of release 0.3.0 has no `received.records`, so only the index has the later manifests.
 #[tokio::test]
 async fn the_first_start_or_repair_takes_back_the_quarantined_record_of_a_later_robot() {
