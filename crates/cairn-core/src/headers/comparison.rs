@@ -150,10 +150,12 @@ impl HeaderExchange {
         Some(Holdings { copied_at, recent, old, old_until })
     }
 
-    /// Removes the aliases that are in the table, or are [gaps](super::pending) of their own zones.
+    /// Removes the aliases that are in the table, that it has [trimmed](super::trimmed), or that are [gaps](super::pending)
+    /// of their own zones.
     pub fn remove_known(&self, aliases: &mut AliasSet) {
         if !aliases.is_empty() {
             *aliases = aliases.difference(self.table.index().known()).difference(self.table.pending().listed());
+            aliases.remove_all(self.table.trimmed().aliases());
         }
     }
 

@@ -213,7 +213,7 @@ impl HeaderLink {
             let aliases = collect_scoped_aliases(table.index(), &self.get_requested_scope(table), node);
             self.enqueue_request(request_id, &aliases, table, rules, now);
         } else {
-            self.enqueue_request(request_id, table.index().known(), table, rules, now);
+            self.enqueue_request(request_id, &table.trimmed().collect_unneeded(table.index()), table, rules, now);
         }
     }
 
@@ -233,7 +233,9 @@ impl HeaderLink {
         let space_bytes =
             if can_continue { table.get_requestable_bytes() / STORED_BYTES_PER_WIRE_BYTE } else { u64::MAX };
         let mut missing = std::mem::take(&mut self.lacking);
-        missing.insert_all(&table.pending().missing().select_first(MAX_MISSING_ALIAS_COUNT));
+        missing.insert_all(
+            &table.pending().missing().difference(table.trimmed().aliases()).select_first(MAX_MISSING_ALIAS_COUNT),
+        );
         let request = HeaderRequest {
             lists_needed: self.settings.replies_to_requests(),
             max_bytes: Some(budget_bytes.min(space_bytes)).filter(|bytes| *bytes < u64::MAX),
@@ -272,7 +274,7 @@ impl HeaderLink {
         let aliases = std::mem::take(&mut self.incomplete_request).to_set()?;
         // A peer that requests faster than it reads gets no further reply until the last one has left.
         if self.settings.replies_to_requests() && self.outbox.is_empty() {
-            let mut needed = aliases.difference(table.index().known());
+            let mut needed = aliases.difference(&table.trimmed().collect_unneeded(table.index()));
             // No robot claims anything to this node, so it may request less than it lacks.
             if peer_role == Role::Robot {
                 needed = recent.assign_aliases(peer, &needed, now);
@@ -282,7 +284,11 @@ impl HeaderLink {
         let mut pending = part.missing_aliases.as_ref().map(EncodedAliasSet::to_set).transpose()?.unwrap_or_default();
         // A satellite carries them to the stations that ask for them.
         if peer_role != Role::Robot {
-            pending.insert_all(table.pending().listed());
+            pending.insert_all(if role == Role::Station {
+                table.pending().listed()
+            } else {
+                table.retracted().exempt()
+            });
         }
         let request = PeerRequest {
             aliases: if part.lists_needed { PeerAliases::Needed(aliases) } else { PeerAliases::Known(aliases) },

@@ -21,12 +21,14 @@ mod pending;
 mod queue;
 mod receiver;
 mod request;
+mod retracted;
 mod rules;
 mod scope;
 mod sender;
 mod table;
 #[cfg(test)]
 mod tests;
+mod trimmed;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -113,6 +115,8 @@ pub struct HeaderExchange {
     history_timer: Timer,
     /// See [`Self::unheard_stations`].
     unheard_stations: Vec<NodeId>,
+    /// By peer. They wait for [`HeaderTable::has_deletion_backlog`], so that no flood outruns a full station's deletions.
+    acknowledgements: BTreeMap<NodeId, Action>,
     actions: Vec<Action>,
 }
 
@@ -139,6 +143,7 @@ impl HeaderExchange {
             checkpoint_timer: Timer::default(),
             history_timer: Timer::default(),
             unheard_stations: Vec::new(),
+            acknowledgements: BTreeMap::new(),
             actions: Vec::new(),
         }
     }
@@ -313,6 +318,7 @@ impl HeaderExchange {
     pub fn close_link(&mut self, peer: NodeId) {
         self.links.remove(&peer);
         self.due_peers.remove(&peer);
+        self.acknowledgements.remove(&peer);
         self.station_neighbors.remove(&peer);
         self.grouping.remove_link(peer);
     }
@@ -413,9 +419,11 @@ impl HeaderExchange {
         let allocated_bytes = get_header_allocated_bytes(batch.header_count.into(), content.len() as u64);
         let write = BatchWrite { sender, request_id, peer_kinds, batch, allocated_bytes };
         let unwritten_bytes: u64 = self.batch_writes.values().map(|write| write.allocated_bytes).sum();
+        // A station [declines no header](trimmed) for lack of space.
+        let free_bytes = if self.settings.role == Role::Station { u64::MAX } else { self.table.get_free_bytes() };
         if content.is_empty() {
             self.finish_batch(write, Some(WrittenHeaders::default()), now);
-        } else if unwritten_bytes >= self.table.get_free_bytes().min(MAX_UNWRITTEN_BYTES) {
+        } else if unwritten_bytes >= free_bytes.min(MAX_UNWRITTEN_BYTES) {
             self.finish_batch(write, None, now);
         } else {
             let id = self.generate_id();
@@ -441,6 +449,10 @@ impl HeaderExchange {
             !batch.is_partial && !written.has_rejections && header_count >= batch.header_count
         });
         if let Some(written) = result {
+            let sender_role = self.links.get(&sender).map(HeaderLink::peer_role);
+            if (self.settings.role, sender_role) == (Role::Satellite, Some(Role::Robot)) {
+                self.table.exempt_expired(&written.blocks, &self.rules, now);
+            }
             let change = self.table.insert_blocks(written.blocks, &self.rules, now);
             let is_current = self.links.get_mut(&sender).is_some_and(|link| link.receiver_mut().is_current(request_id));
             if is_whole && is_current && peer_kinds == self.rules.distinct_kinds() {
@@ -458,7 +470,7 @@ impl HeaderExchange {
         }
         let Some(link) = self.links.get_mut(&sender) else { return };
         if batch.needs_acknowledgement {
-            self.actions.push(link.build_acknowledgement(request_id, batch.index, &self.rules));
+            self.acknowledgements.insert(sender, link.build_acknowledgement(request_id, batch.index, &self.rules));
         }
         if is_whole && batch.reaches_max_bytes {
             link.receiver_mut().invalidate_request();
@@ -520,6 +532,9 @@ impl HeaderExchange {
     /// Appends the store's writes, and the acknowledgements of batches.
     pub fn poll_actions(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
         actions.append(&mut self.actions);
+        if !self.table.has_deletion_backlog() {
+            actions.extend(std::mem::take(&mut self.acknowledgements).into_values());
+        }
         self.apply_clock_reading(now);
         if self.batch_writes.is_empty() {
             self.table.adopt_kind_indexes(&self.rules);

@@ -1,8 +1,9 @@
-//! A station's durable list of the pending headers that the ordinary exchange may not supply: old ones, and those that a
-//! table deletes or declines. No archive can restore them, because their payloads have not arrived.
+//! A station's durable list of the pending headers that the ordinary exchange may not supply: old ones, retracted ones,
+//! and those that a table deletes. No archive can restore them, because their payloads have not arrived.
 //!
-//! Stations publish their lists to each other. A listed header that the table lacks is a *gap*: the station requests it at
-//! any age, and claims no history for its zones. An alias leaves the list only when the station holds its payload.
+//! Stations publish their lists to each other, so a list outlasts the disk of any one. An unretracted, listed header that
+//! the table lacks is a *gap*: the station requests it at any age, and claims no history for its zones. An alias leaves
+//! the list only when the station holds its payload.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,7 +17,6 @@ use cairn_model::record::MAX_RECORD_BYTES;
 use cairn_model::zone::Zone;
 use prost::Message as _;
 
-use super::eviction::SourceLimits;
 use super::index::HeaderIndex;
 use super::rules::HeaderRules;
 use crate::timer::Timer;
@@ -28,8 +28,6 @@ const MAX_ENTRY_COUNT: usize = 256;
 const MAX_ZONE_COUNT: usize = 1024;
 /// Keeps a station's summary below the size limit of a record.
 const MAX_PUBLISHED_BYTES: usize = MAX_RECORD_BYTES / 2;
-/// Each of a table's limits adds about 20 bytes to that.
-const MAX_PUBLISHED_LIMIT_COUNT: usize = 16_384;
 const DECLINED_REVIEW_PERIOD_MS: i64 = 60_000;
 
 #[derive(Clone)]
@@ -104,16 +102,19 @@ fn merge_entries(entries: &[Entry], rules: &HeaderRules) -> Vec<Entry> {
     merged
 }
 
-/// Replaces the largest of `entries` by one without aliases, so that the others fit in [`MAX_PUBLISHED_BYTES`].
-fn limit_published(mut entries: Vec<PendingHeaders>) -> Vec<PendingHeaders> {
-    entries.sort_by_cached_key(PendingHeaders::encoded_len);
+/// Returns the smallest of `entries` that fit in [`MAX_PUBLISHED_BYTES`], the retracted ones last. One entry without
+/// aliases replaces the other unretracted ones.
+fn build_published(entries: &[Entry], rules: &HeaderRules) -> Vec<PendingHeaders> {
+    let mut entries = Vec::from_iter(entries.iter().map(Entry::to_encoded));
+    entries.sort_by_cached_key(|entry| (is_retracted(&entry.extent, rules), entry.encoded_len()));
     let mut total_bytes = 0;
     let excess_index = entries.iter().position(|entry| {
         total_bytes += entry.encoded_len();
         total_bytes > MAX_PUBLISHED_BYTES
     });
     let excess = entries.split_off(excess_index.unwrap_or(entries.len())).into_iter().map(|entry| entry.extent);
-    let extent = excess.reduce(|left, right| merge_extents(&left, &right));
+    let extent =
+        excess.filter(|extent| !is_retracted(extent, rules)).reduce(|left, right| merge_extents(&left, &right));
     entries.extend(extent.map(|extent| PendingHeaders { extent, ..PendingHeaders::default() }));
     entries
 }
@@ -174,14 +175,18 @@ impl PendingList {
         &self.gaps
     }
 
-    /// Derives `listed` and `published` from the entries that `rules` do not retract.
+    /// Derives `listed` and `published` from the entries.
     pub fn apply_rules(&mut self, rules: &HeaderRules) {
-        let unretracted = Vec::from_iter(self.entries.iter().filter(|entry| !is_retracted(&entry.extent, rules)));
         self.listed = AliasSet::new();
-        unretracted.iter().for_each(|entry| self.listed.insert_all(&entry.aliases));
-        let limits = Vec::from_iter(self.published.extract_if(.., |entry| entry.is_declined));
-        self.published = limit_published(unretracted.into_iter().map(Entry::to_encoded).collect());
-        self.published.extend(limits);
+        let unretracted = self.entries.iter().filter(|entry| !is_retracted(&entry.extent, rules));
+        unretracted.for_each(|entry| self.listed.insert_all(&entry.aliases));
+        self.published = build_published(&self.entries, rules);
+    }
+
+    fn collect_aliases(&self) -> AliasSet {
+        let mut aliases = AliasSet::new();
+        self.entries.iter().for_each(|entry| aliases.insert_all(&entry.aliases));
+        aliases
     }
 
     /// Lists the headers of `block` whose payloads the next check does not find.
@@ -197,8 +202,9 @@ impl PendingList {
         if *self.station_lists.entry(station).or_default() == list {
             return false;
         }
+        let own_aliases = self.collect_aliases();
         for mut entry in list.iter().filter_map(Entry::from_encoded) {
-            entry.aliases = entry.aliases.difference(held).difference(&self.listed);
+            entry.aliases = entry.aliases.difference(held).difference(&own_aliases);
             if !entry.aliases.is_empty() {
                 self.candidate_entries.push(entry);
                 self.needs_check = true;
@@ -215,14 +221,9 @@ impl PendingList {
             .retain(|station, _| fleet.nodes.get(station.index()).is_none_or(|member| !member.is_revoked));
     }
 
-    /// Publishes this table's `limits`, and lists the pending headers of `index` that another station's table declines.
-    /// `held` has some of this station's payloads.
-    pub fn review_declined(&mut self, index: &HeaderIndex, limits: &SourceLimits, held: &AliasSet, now: Timestamp) {
-        self.published.retain(|entry| !entry.is_declined);
-        self.published.extend(limits.iter().take(MAX_PUBLISHED_LIMIT_COUNT).filter_map(|(source, limit)| {
-            let extent = HeaderExtent { source: source.0.into(), latest_at: limit.speculative?, ..Default::default() };
-            Some(PendingHeaders { extent, is_declined: true, ..PendingHeaders::default() })
-        }));
+    /// Lists the pending headers of `index` that a full station of release 0.4.0 declines. `held` has some of this
+    /// station's payloads.
+    pub fn review_declined(&mut self, index: &HeaderIndex, held: &AliasSet, now: Timestamp) {
         if !self.declined_timer.poll(now, DECLINED_REVIEW_PERIOD_MS) {
             return;
         }
@@ -252,8 +253,8 @@ impl PendingList {
     /// Returns the aliases to look up among the store's payloads, if a check is due.
     pub fn start_check(&mut self) -> Option<(PendingCheck, AliasSet)> {
         std::mem::take(&mut self.needs_check).then(|| {
-            let mut aliases = AliasSet::new();
-            self.entries.iter().chain(&self.candidate_entries).for_each(|entry| aliases.insert_all(&entry.aliases));
+            let mut aliases = self.collect_aliases();
+            self.candidate_entries.iter().for_each(|entry| aliases.insert_all(&entry.aliases));
             // Whole blocks make long runs, which the store reads faster.
             self.candidate_blocks.iter().for_each(|(key, _)| aliases.set_word(key.stream, key.index, u64::MAX));
             let (block_count, entry_count) = (self.candidate_blocks.len(), self.candidate_entries.len());

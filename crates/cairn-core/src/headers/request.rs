@@ -8,6 +8,7 @@ use cairn_model::sequence_set::SequenceSet;
 use cairn_model::zone::Zone;
 use prost::Message as _;
 
+use super::claims::Claims;
 use super::index::HeaderIndex;
 use super::queue::AgeLimits;
 use super::rules::HeaderRules;
@@ -70,7 +71,8 @@ pub fn describe_request(
     retention_start: Option<Timestamp>,
     now: Timestamp,
 ) -> HeaderRequest {
-    let source_limits = table.source_limits().iter().map(|(source, limit)| SourceLimit {
+    let may_decline = !matches!(table.claims(), Claims::Station(_));
+    let source_limits = table.source_limits().iter().filter(|_| may_decline).map(|(source, limit)| SourceLimit {
         source: source.0.into(),
         speculative_until: limit.speculative,
         declared_until: limit.declared,

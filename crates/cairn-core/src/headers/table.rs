@@ -32,15 +32,15 @@ use super::eviction::{SourceLimits, lift_declared_limits, select_victims};
 use super::index::{HeaderIndex, IndexedBlock};
 use super::pending::{PendingCheck, PendingList};
 use super::queue::Arrival;
+use super::retracted::{RetractedHeaders, StoredExemptions};
 use super::rules::HeaderRules;
 use super::scope::{Priority, Scope};
+use super::trimmed::TrimmedAliases;
 use crate::timer::{Timer, has_elapsed};
 
 const COPY_TILE_COUNT: usize = 16;
 /// The blocks that one write deletes. That takes the store about 0.1 s, during which it commits no payload.
 const DELETION_BLOCK_COUNT: usize = 64;
-/// A station keeps retracted blocks in this fraction of its table: half of what the others leave at least.
-const RETRACTED_DIVISOR: u64 = 32;
 const EXPIRY_PERIOD_MS: i64 = 12 * 3_600_000;
 const RETRY_MS: i64 = 10_000;
 /// A station with gaps looks for their payloads this often.
@@ -79,6 +79,9 @@ struct StoredState {
     /// [`PendingList::to_encoded`]. It applies under any manifest.
     #[prost(message, repeated, tag = "13")]
     pending: Vec<PendingHeaders>,
+    /// [`RetractedHeaders::to_stored`]. It applies under any manifest.
+    #[prost(message, optional, tag = "20")]
+    exemptions: Option<StoredExemptions>,
     /// See [`Claims::Satellite`].
     #[prost(message, optional, tag = "14")]
     repeated_claim: Option<HeaderClaim>,
@@ -114,13 +117,14 @@ impl TableChange {
 
 pub struct HeaderTable {
     index: HeaderIndex,
-    /// On a station: the retracted blocks that stay on the disk, because an undo could not copy their pending headers from
-    /// the archive. They are in no request, batch or claim.
-    retracted: HeaderIndex,
+    retracted: RetractedHeaders,
     claims: Claims,
     scope: Scope,
     capacity_bytes: u64,
+    /// A station's requests do not have them.
     source_limits: SourceLimits,
+    /// Empty, except on a station.
+    trimmed: TrimmedAliases,
     /// The size of the table when [`Self::trim_if_full`] last raised `source_limits` without a deletion.
     limited_bytes: u64,
     /// Covers every alias in [`super::index::IndexedBlock::skipped_bits`].
@@ -175,7 +179,7 @@ impl HeaderTable {
         archived: &AliasSet,
     ) -> Self {
         let mut state = StoredState::decode(restored.state).unwrap_or_default();
-        let pending = PendingList::new(&state.pending, rules);
+        let (pending, exemptions) = (PendingList::new(&state.pending, rules), state.exemptions.take());
         let (is_current_version, clock_read_at) = (restored.marks.version == COMPLETENESS_VERSION, state.clock_read_at);
         if !is_current_version {
             // Its omissions may be missing or postdated, so a listing derives them again. Skipped aliases lack zones.
@@ -216,12 +220,13 @@ impl HeaderTable {
         }
         let mut table = Self {
             index,
-            retracted: HeaderIndex::new(KindSet(0)),
+            retracted: RetractedHeaders::new(exemptions, is_undone),
             claims,
             // Until a robot's interest is set, no zone counts as unrequested, so that nothing expires.
             scope: Scope::default(),
             capacity_bytes,
             source_limits: SourceLimits::new(),
+            trimmed: TrimmedAliases::default(),
             limited_bytes: 0,
             skipped_until: Omissions::from_encoded(&state.skipped_until),
             copies: PayloadCopies::new(archived, state.copied, KindSet(state.copied_kinds)),
@@ -269,6 +274,14 @@ impl HeaderTable {
 
     pub fn source_limits(&self) -> &SourceLimits {
         &self.source_limits
+    }
+
+    pub fn trimmed(&self) -> &TrimmedAliases {
+        &self.trimmed
+    }
+
+    pub fn retracted(&self) -> &RetractedHeaders {
+        &self.retracted
     }
 
     pub fn copies(&self) -> &PayloadCopies {
@@ -369,13 +382,12 @@ impl HeaderTable {
         self.renumbered_kinds.0 |= find_renumbered_kinds(previous.kind_hashes(), rules.kind_hashes()).0;
         if is_undone || self.renumbered_kinds.0 != 0 {
             // Those that are still retracted leave the index again below.
-            for (key, block) in std::mem::replace(&mut self.retracted, HeaderIndex::new(KindSet(0))).iter_blocks() {
-                self.index.insert_block(key, block.content.clone(), block.retained_from);
-            }
+            self.retracted.restore_blocks(&mut self.index);
         }
         self.delete_renumbered(rules);
         if is_undone || has_new_kinds {
             self.clear_skipped(rules);
+            self.trimmed.clear();
             self.copies.restart_copies(held);
             self.comparison = Comparison::default();
             (self.is_write_outdated, self.needs_update) = (true, true);
@@ -425,25 +437,29 @@ impl HeaderTable {
         let keys: Vec<_> = retracted.map(|(key, _)| key).collect();
         if !keys.is_empty() {
             self.source_limits.clear();
+            self.trimmed.clear();
             self.remove_retracted(keys, rules);
         }
     }
 
-    /// Removes the retracted blocks `keys` from the index. A station keeps those with headers, until a check finds
-    /// their payloads.
-    fn remove_retracted(&mut self, mut keys: Vec<BlockKey>, rules: &HeaderRules) {
-        if matches!(self.claims, Claims::Station(_)) {
-            for key in std::mem::take(&mut keys) {
-                let block = self.index.get_block(key).map(|block| block.content.clone());
-                if let Some(block) = block.filter(|block| block.get_header_bits() != 0) {
-                    self.remove_from_index(&[key], rules);
-                    self.retracted.insert_block(key, block.clone(), block.latest_at);
-                } else {
-                    keys.push(key);
-                }
+    /// Removes the retracted blocks `keys` from the index, and keeps those with headers within their share.
+    fn remove_retracted(&mut self, keys: Vec<BlockKey>, rules: &HeaderRules) {
+        for key in keys {
+            let block = self.index.get_block(key).map(|block| block.content.clone());
+            if let Some(block) = block.filter(|block| block.get_header_bits() != 0) {
+                self.remove_from_index(&[key], rules);
+                self.retracted.insert_block(key, block);
+                self.needs_update = true;
+            } else {
+                self.delete_blocks(vec![key], rules);
             }
         }
-        self.delete_blocks(keys, rules);
+    }
+
+    /// Takes the `blocks` that a robot has sent to this satellite. Only an undone retraction lets it send expired ones.
+    pub fn exempt_expired(&mut self, blocks: &[(BlockKey, Arc<HeaderBlock>)], rules: &HeaderRules, now: Timestamp) {
+        let expired = blocks.iter().filter(|(_, block)| block.latest_at < rules.get_retention_start(now));
+        expired.for_each(|(key, block)| self.retracted.exempt_block(*key, block));
     }
 
     /// Leaves the skipped aliases of the stored `batch` out of later requests, unless this node would still take some of
@@ -533,7 +549,8 @@ impl HeaderTable {
     /// Lists, on a station, the pending headers that are past half of their retention. The other stations then hear of
     /// each before the exchange stops carrying it. `held` has some of the station's payloads.
     pub fn review_pending(&mut self, held: &AliasSet, rules: &HeaderRules, now: Timestamp) {
-        self.pending.review_declined(&self.index, &self.source_limits, held, now);
+        self.pending.review_declined(&self.index, held, now);
+        self.trimmed.expire_aliases(rules, now);
         let retention_ms = now - rules.get_retention_start(now);
         if self.pending_timer.poll(now, retention_ms / 8) {
             for (key, IndexedBlock { content, .. }) in self.index.iter_blocks() {
@@ -559,7 +576,8 @@ impl HeaderTable {
         if self.pending.update_gaps(&self.index, rules) {
             claims.set_gaps(self.pending.gaps(), rules.resolution());
         }
-        TableChange::from_invalidation(!self.pending.missing().difference(&previous).is_empty())
+        let added = self.pending.missing().difference(&previous);
+        TableChange::from_invalidation(!added.difference(self.trimmed.aliases()).is_empty())
     }
 
     /// Notes that the store has the payloads in `held`, before `pending` drops them. If one ends a gap, the table may
@@ -567,6 +585,11 @@ impl HeaderTable {
     fn record_held_payloads(&mut self, held: &AliasSet, rules: &HeaderRules) {
         self.record_omission(rules.get_all_kinds(), self.pending.find_latest_arrival(held));
         self.has_outdated_gaps = true;
+    }
+
+    /// Returns whether the disk of a full station still has blocks that have left its index.
+    pub fn has_deletion_backlog(&self) -> bool {
+        !self.pending_deletions.is_empty() && !self.trimmed.aliases().is_empty()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -682,16 +705,12 @@ impl HeaderTable {
         TableChange::from_invalidation(self.trim_if_full(rules))
     }
 
-    /// Once less than an eighth of the capacity is free, the table declines what it would delete to free a quarter. It
-    /// deletes that only when other headers leave less than a sixteenth, because the oldest have arrived last. Returns
-    /// whether it has raised a limit or deleted headers.
+    /// Once less than an eighth of the capacity is free, the table declines what it would delete to free a quarter, unless
+    /// it is [a station's](super::trimmed). It deletes that only when other headers leave less than a sixteenth, because
+    /// the oldest have arrived last. Returns whether its requests are outdated.
     fn trim_if_full(&mut self, rules: &HeaderRules) -> bool {
-        let excess_bytes = self.retracted.allocated_bytes().saturating_sub(self.capacity_bytes / RETRACTED_DIVISOR);
-        if excess_bytes > 0 {
-            let victims =
-                select_victims(&self.retracted, &self.scope, &AliasSet::new(), excess_bytes, &mut SourceLimits::new());
-            self.delete_blocks(victims, rules);
-        }
+        self.delete_blocks(self.retracted.select_excess(self.capacity_bytes, &self.scope), rules);
+        let is_station = matches!(self.claims, Claims::Station(_));
         let allocated_bytes = self.index.allocated_bytes();
         if allocated_bytes > self.get_full_bytes() {
             let needs_deletion = allocated_bytes > self.capacity_bytes / 16 * 15;
@@ -707,15 +726,18 @@ impl HeaderTable {
             let victims = select_victims(&self.index, &self.scope, pending, excess_bytes, &mut self.source_limits);
             if needs_deletion {
                 self.limited_bytes = 0;
-                return self.delete_blocks(victims, rules);
+                if is_station {
+                    self.trimmed.insert_blocks(&self.index, &victims);
+                }
+                return self.delete_blocks(victims, rules) && !is_station;
             }
             self.limited_bytes = allocated_bytes;
             // A station's deletion then spares those that have pending headers, which no archive could restore.
-            if matches!(self.claims, Claims::Station(_)) {
+            if is_station {
                 let blocks = victims.iter().filter_map(|key| Some((*key, self.index.get_block(*key)?.content.clone())));
                 blocks.for_each(|(key, block)| self.pending.add_block(key, block));
             }
-            if self.source_limits == previous_limits {
+            if is_station || self.source_limits == previous_limits {
                 return false;
             }
             // Otherwise an earlier claim with the whole history would hide from answers that the table declines headers.
@@ -728,6 +750,7 @@ impl HeaderTable {
         self.limited_bytes = 0;
         if allocated_bytes < self.capacity_bytes / 2 {
             self.source_limits.clear();
+            self.trimmed.clear();
         }
         false
     }
@@ -735,6 +758,7 @@ impl HeaderTable {
     /// Every 12 hours, deletes the blocks that are past their retention. A robot keeps those in its scope. A station
     /// keeps those with a header whose payload it lacks, because it could not copy that header from its archive again.
     pub fn remove_expired(&mut self, rules: &HeaderRules, now: Timestamp) -> TableChange {
+        self.needs_update |= self.retracted.expire_exemptions(rules, now);
         // The clock has stepped back, or a manifest has raised a kind's `max_age_s`.
         if !self.skipped_until.is_empty()
             && self.skipped_until.exceeds_limits(rules.distinct_kinds(), &rules.list_speculation_starts(now))
@@ -761,7 +785,9 @@ impl HeaderTable {
     }
 
     fn iter_expired(&self, retention_start: Timestamp) -> impl Iterator<Item = (BlockKey, &HeaderBlock)> {
-        let expired = self.index.iter_blocks().filter(move |(_, block)| block.retained_from < retention_start);
+        let expired = self.index.iter_blocks().filter(move |(key, block)| {
+            block.retained_from < retention_start && self.retracted.exempt().get_word(key.stream, key.index) == 0
+        });
         expired.map(|(key, block)| (key, &*block.content))
     }
 
@@ -872,6 +898,7 @@ impl HeaderTable {
             clock_read_at: self.clock_read_at,
             written_at: now,
             pending: self.pending.to_encoded(),
+            exemptions: self.retracted.to_stored(),
             ..StoredState::default()
         };
         if !self.skipped_until.is_empty() {
@@ -947,10 +974,7 @@ impl HeaderTable {
             LocalWrite::CheckPending { check } => {
                 self.record_held_payloads(&written.listed, rules);
                 self.needs_update |= self.pending.finish_check(check, &written.listed, rules);
-                let archived = self.retracted.iter_blocks().filter(|(key, block)| {
-                    block.content.get_header_bits() & !written.listed.get_word(key.stream, key.index) == 0
-                });
-                self.delete_blocks(archived.map(|(key, _)| key).collect(), rules);
+                self.delete_blocks(self.retracted.select_archived(&written.listed), rules);
             }
             LocalWrite::ListHeld { retention_start } => {
                 self.record_held_payloads(&written.listed, rules);

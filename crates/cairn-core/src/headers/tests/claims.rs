@@ -447,7 +447,7 @@ fn an_undone_retraction_restores_the_pending_header_of_a_lost_robot() {
             fleet.restart_node(STATION);
         }
         relay_to_rover(&mut fleet);
-        assert!(!fleet.has_header(SATELLITE, pending) && !fleet.has_header(ROVER, pending));
+        assert_eq!([SATELLITE, ROVER].map(|node| fleet.has_header(node, pending)), [is_sent_later, false]);
 
         fleet.manifest.retractions.periods[0].1.start = fleet.now;
         fleet.publish_manifest(path);

@@ -65,7 +65,10 @@ fn a_retraction_frees_the_table_and_restores_the_claim_and_its_undoing_withdraws
     set_retraction(&mut fleet, true);
     fleet.publish_manifest(iter_nodes());
     fleet.run_pass(STATION, ROVER, 20);
-    assert_eq!([ROVER, STATION].map(|node| fleet.get_node(node).headers.len()), [20, 20]);
+    assert_eq!(fleet.get_node(STATION).headers.len(), 20);
+    let (retracted, others): (Vec<_>, Vec<_>) =
+        fleet.get_node(ROVER).headers.iter().copied().partition(|alias| alias.stream.source() == SCOUT);
+    assert!(others.len() == 20 && retracted.len() <= 4000 / 32, "{} and {} headers", others.len(), retracted.len());
     assert_eq!(fleet.get_node(ROVER).exchange.find_crowding_source(), None);
     assert!(!fleet.find_completeness(ROVER, 0, HOLE).unwrap().lacks_history(None));
 

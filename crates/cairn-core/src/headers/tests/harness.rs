@@ -266,6 +266,13 @@ impl TestFleet {
         }
     }
 
+    /// Deletes the table of `id` with its state, and restarts the node.
+    pub fn erase_table(&mut self, id: NodeId) {
+        let node = self.get_node(id);
+        (node.headers, node.blocks, node.marks, node.state) = Default::default();
+        self.restart_node(id);
+    }
+
     /// Lists `alias` in the global zone too, as a store does with the correction of a distant scan, and restarts the node.
     pub fn add_global_zone(&mut self, id: NodeId, alias: Alias) {
         let block = self.get_node(id).blocks.get_mut(&BlockKey::from_alias(alias)).expect("a stored header");

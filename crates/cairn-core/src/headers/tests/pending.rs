@@ -1,7 +1,8 @@
 //! A station knows of a header whose payload has not arrived, and its table lacks that header.
 
-use cairn_model::alias::{Alias, AliasSet};
-use cairn_model::completeness::find_latest_gap;
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::completeness::{HeaderExtent, PendingHeaders, find_latest_gap};
 use cairn_model::fleet::NodeId;
 use cairn_model::record::MAX_RECORD_BYTES;
 use prost::Message as _;
@@ -146,31 +147,189 @@ fn a_station_gets_an_old_pending_header_over_any_path_and_claims_no_history_ther
     }
 }
 
-#[test]
-fn a_station_claims_no_history_where_its_full_table_declines_a_pending_header_of_another() {
-    let mut fleet = TestFleet::new();
+/// Gives `holder` a pending hole at site 3 and then 5,000 holes at site 1. The second station has space for 2,000
+/// headers, and if `is_flood_archived` the payloads of those at site 1.
+fn hide_hole_behind_flood(fleet: &mut TestFleet, holder: NodeId, is_flood_archived: bool) -> Alias {
     fleet.set_capacity(SECOND_STATION, 2000);
-    let hole = send_holes(&mut fleet, 3, 1)[0];
+    let hole = fleet.capture_observation(SCOUT, HOLE, 3);
     fleet.start_stream(SCOUT);
     for _ in 0..5000 {
-        let alias = fleet.create_capture(SCOUT, HOLE, 1, 0);
-        fleet.store_payload(STATION, alias, PayloadSource::Upload);
-        fleet.get_node(SECOND_STATION).payloads.insert(alias);
+        let alias = fleet.capture_observation(SCOUT, HOLE, 1);
+        fleet.get_node(SECOND_STATION).payloads.extend(is_flood_archived.then_some(alias));
     }
+    fleet.set_interest(SCOUT, 1, Some(3));
     fleet.run_seconds(20);
-    fleet.run_pass(STATION, SECOND_STATION, 60);
-    assert!(!fleet.has_header(SECOND_STATION, hole));
-    for (author, reader) in [(SECOND_STATION, STATION), (STATION, SECOND_STATION)] {
-        fleet.share_pending_list(author, reader);
-        fleet.run_seconds(5);
+    if holder != SCOUT {
+        fleet.run_pass(SCOUT, holder, 60);
     }
-    assert!(has_gap(&fleet, SECOND_STATION, 3), "the declined hole leaves no gap");
-    assert!(!has_gap(&fleet, SECOND_STATION, 1));
-    assert_eq!(fleet.get_node(STATION).exchange.gaps()[..], []);
+    assert!(fleet.has_header(holder, hole));
+    hole
+}
 
-    fleet.store_payload(SECOND_STATION, hole, PayloadSource::Other);
-    fleet.run_seconds(40);
-    assert!(!has_gap(&fleet, SECOND_STATION, 3));
+#[test]
+fn a_full_station_stores_each_offered_pending_header_or_has_a_gap() {
+    for holder in [STATION, SATELLITE, SCOUT] {
+        let mut fleet = TestFleet::new();
+        let hole = hide_hole_behind_flood(&mut fleet, holder, true);
+        fleet.run_pass(holder, SECOND_STATION, 60);
+        assert!(fleet.get_node(SECOND_STATION).headers.len() < 2000);
+        let [station_lacks_history, rover_lacks_history] = check_history(&mut fleet, SECOND_STATION, 3);
+        assert!(station_lacks_history || fleet.has_header(SECOND_STATION, hole), "holder {holder:?}");
+        assert!(rover_lacks_history || fleet.has_header(ROVER, hole), "holder {holder:?}");
+        assert!(!has_gap(&fleet, SECOND_STATION, 1));
+
+        fleet.store_payload(SECOND_STATION, hole, PayloadSource::Other);
+        fleet.run_seconds(40);
+        assert!(!has_gap(&fleet, SECOND_STATION, 3));
+    }
+}
+
+#[test]
+fn a_full_station_receives_each_header_once_and_requests_its_gaps_when_it_has_space() {
+    for holder in [STATION, SATELLITE, SCOUT] {
+        let mut fleet = TestFleet::new();
+        hide_hole_behind_flood(&mut fleet, holder, false);
+        let count_received = |fleet: &mut TestFleet| {
+            fleet.run_pass(holder, SECOND_STATION, 90);
+            fleet.traffic[&(holder, SECOND_STATION)].header_count
+        };
+        let first_count = count_received(&mut fleet);
+        assert!((5001..5500).contains(&first_count), "holder {holder:?} sent {first_count} headers");
+        fleet.now += DAY_MS / 2;
+        assert_eq!(count_received(&mut fleet), 0, "holder {holder:?}");
+        assert!(has_gap(&fleet, SECOND_STATION, 1));
+
+        fleet.set_capacity(SECOND_STATION, 100_000);
+        count_received(&mut fleet);
+        assert_eq!(fleet.get_node(SECOND_STATION).headers.len(), 5001);
+        assert_eq!(fleet.get_node(SECOND_STATION).exchange.gaps()[..], []);
+    }
+}
+
+#[test]
+fn a_station_stores_a_burst_of_batches_that_exceeds_its_free_space() {
+    let mut fleet = TestFleet::new();
+    let hole = hide_hole_behind_flood(&mut fleet, SATELLITE, false);
+    fleet.link_bytes = 1 << 20;
+    fleet.run_pass(SATELLITE, SECOND_STATION, 20);
+    assert!(fleet.has_header(SECOND_STATION, hole) || has_gap(&fleet, SECOND_STATION, 3));
+    assert!(fleet.get_node(SECOND_STATION).headers.len() < 2000);
+}
+
+#[test]
+fn a_retraction_makes_a_full_station_request_the_pending_headers_that_it_has_deleted() {
+    let mut fleet = TestFleet::new();
+    fleet.set_capacity(STATION, 2000);
+    let holes = send_holes(&mut fleet, 3, 200);
+    let flood_start = fleet.now;
+    send_holes(&mut fleet, 1, 5000);
+    fleet.run_pass(SCOUT, STATION, 60);
+    assert!(has_gap(&fleet, STATION, 3));
+    fleet.manifest.retractions.periods.push((SCOUT, flood_start..fleet.now));
+    fleet.publish_manifest(ALL_NODES);
+    fleet.run_pass(SCOUT, STATION, 20);
+    assert!(holes.iter().all(|alias| fleet.has_header(STATION, *alias)));
+    assert_eq!(fleet.get_node(STATION).exchange.gaps()[..], []);
+}
+
+#[test]
+fn a_station_lists_the_pending_headers_that_a_full_station_of_the_previous_release_declines() {
+    let mut fleet = TestFleet::new();
+    let hole = send_holes(&mut fleet, 3, 1)[0];
+    let extent = HeaderExtent { source: SCOUT.0.into(), latest_at: fleet.now, ..HeaderExtent::default() };
+    let limit = PendingHeaders { extent, is_declined: true, ..PendingHeaders::default() };
+    fleet.get_node(STATION).exchange.set_station_pending(SECOND_STATION, vec![limit], &AliasSet::new());
+    fleet.run_seconds(5);
+    let [entry] = fleet.get_node(STATION).exchange.published_pending() else { panic!("expected one entry") };
+    assert_eq!(entry.aliases.to_set().unwrap(), AliasSet::from_iter([hole]));
+    assert_eq!(fleet.get_node(STATION).exchange.gaps()[..], []);
+}
+
+fn set_retraction(fleet: &mut TestFleet, is_retracted: bool) {
+    fleet.manifest.retractions.periods = Vec::from_iter(is_retracted.then_some((SCOUT, START..Timestamp::MAX)));
+    fleet.publish_manifest(ALL_NODES);
+    fleet.run_seconds(10);
+}
+
+#[test]
+fn stations_that_lose_their_tables_in_turn_during_a_retraction_have_a_gap_after_its_undoing() {
+    let mut fleet = TestFleet::new();
+    let hole = send_holes(&mut fleet, 3, 1)[0];
+    fleet.run_pass(STATION, SATELLITE, 10);
+    set_retraction(&mut fleet, true);
+    for (wiped, other) in [(SECOND_STATION, STATION), (STATION, SECOND_STATION)] {
+        fleet.erase_table(wiped);
+        fleet.share_pending_list(other, wiped);
+        fleet.run_pass(wiped, other, 10);
+        assert_eq!(check_history(&mut fleet, wiped, 3), [false; 2]);
+    }
+    set_retraction(&mut fleet, false);
+    for station in [STATION, SECOND_STATION] {
+        assert_eq!(check_history(&mut fleet, station, 3), [true; 2]);
+    }
+    fleet.run_pass(SATELLITE, STATION, 10);
+    assert_eq!(check_history(&mut fleet, STATION, 3), [false; 2]);
+    assert!(fleet.has_header(ROVER, hole));
+}
+
+#[test]
+fn an_undone_retraction_restores_a_pending_header_that_no_station_has_had() {
+    for (holder, relay) in [(SATELLITE, None), (ROVER, None), (ROVER, Some(SATELLITE))] {
+        for (retracted_days, is_restarted) in [(0, false), (0, true), (20, false), (20, true)] {
+            let mut fleet = TestFleet::new();
+            let wait_and_restart = |fleet: &mut TestFleet, duration_ms| {
+                fleet.now += duration_ms;
+                // The retention is counted from the newest header.
+                let alias = fleet.create_capture(ROVER, HOLE, 0, 0);
+                fleet.store_payload(holder, alias, PayloadSource::Upload);
+                fleet.run_seconds(10);
+                if is_restarted {
+                    fleet.restart_node(holder);
+                    fleet.set_interest(ROVER, 0, None);
+                    fleet.run_seconds(10);
+                }
+            };
+            let hole = fleet.capture_observation(SCOUT, HOLE, 0);
+            fleet.run_pass(SCOUT, holder, 10);
+            set_retraction(&mut fleet, true);
+            wait_and_restart(&mut fleet, retracted_days * DAY_MS);
+            fleet.run_pass(holder, STATION, 10);
+            assert!(!fleet.has_header(STATION, hole));
+
+            set_retraction(&mut fleet, false);
+            wait_and_restart(&mut fleet, DAY_MS);
+            relay.inspect(|relay| fleet.run_pass(holder, *relay, 10));
+            fleet.run_pass(relay.unwrap_or(holder), STATION, 10);
+            assert!(
+                fleet.has_header(STATION, hole),
+                "{holder:?}, {relay:?}, {retracted_days} days, is_restarted {is_restarted}"
+            );
+
+            wait_and_restart(&mut fleet, 9 * DAY_MS);
+            fleet.run_pass(holder, SECOND_STATION, 10);
+            assert!(!fleet.has_header(SECOND_STATION, hole), "a restored header never expires on {holder:?}");
+        }
+    }
+}
+
+#[test]
+fn a_retracted_list_beyond_the_size_limit_is_no_gap_and_displaces_no_other_entry() {
+    let mut fleet = TestFleet::new();
+    age_pending_hole(&mut fleet);
+    let expected = fleet.get_node(STATION).exchange.published_pending().to_vec();
+    let mut list = expected.clone();
+    list[0].extent.source = ROVER.0.into();
+    list[0].aliases = create_scattered_aliases(StreamId::new(ROVER, 1)).to_encoded();
+    fleet.manifest.retractions.periods.push((ROVER, START..Timestamp::MAX));
+    fleet.publish_manifest(ALL_NODES);
+    fleet.get_node(STATION).exchange.set_station_pending(NodeId(9), list, &AliasSet::new());
+    fleet.run_seconds(5);
+    assert_eq!(fleet.get_node(STATION).exchange.published_pending(), expected);
+}
+
+/// Returns a set whose encoding exceeds the size limit of a record.
+fn create_scattered_aliases(stream: StreamId) -> AliasSet {
+    (1..=MAX_RECORD_BYTES as u32).map(|index| Alias { stream, sequence: 2 * index }).collect()
 }
 
 #[test]
@@ -194,8 +353,7 @@ fn a_list_beyond_the_size_limit_is_a_gap_for_its_readers_until_it_shrinks() {
     age_pending_hole(&mut fleet);
     let mut list = fleet.get_node(STATION).exchange.published_pending().to_vec();
     let stream = list[0].aliases.to_set().unwrap().iter().next().unwrap().stream;
-    let scattered =
-        AliasSet::from_iter((1..=MAX_RECORD_BYTES as u32).map(|index| Alias { stream, sequence: 2 * index }));
+    let scattered = create_scattered_aliases(stream);
     list[0].aliases = scattered.to_encoded();
     fleet.get_node(STATION).exchange.set_station_pending(NodeId(9), list, &AliasSet::new());
     fleet.run_seconds(5);
