@@ -90,34 +90,6 @@ async fn manifest_number_changes_with_the_last_page_and_the_version_sum_with_eac
 }
 
 #[tokio::test]
-async fn station_has_no_claim_while_it_lacks_the_retractions_that_a_root_lists() {
-    let mut node = TestNode::start_with(Role::Station, |_| {});
-    node.operator.revoke_node("remote", 0).unwrap();
-    node.publish_manifest().await;
-    let wait_for_answer = async |node: &TestNode, has_claim: bool| {
-        let request = serde_json::from_value(serde_json::json!({"area": "valley"})).unwrap();
-        for _ in 0..600 {
-            let answer = node.build_client(Scope::Read).query_area(&request).await.unwrap();
-            if answer.coverage["hole"].complete_through.is_some() == has_claim {
-                return answer;
-            }
-            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
-        }
-        panic!("timeout on an answer with has_claim {has_claim}");
-    };
-    let previous_number = node.operator.get_manifest_number();
-    assert_eq!(wait_for_answer(&node, true).await.manifest_number, Some(previous_number));
-
-    node.operator.retract_ids(&[[1; 32]]).unwrap();
-    let (client, root) = (node.build_client(Scope::Admin), node.operator.list_records().remove(0));
-    client.publish_records([root.as_bytes()]).await.unwrap();
-    assert_eq!(wait_for_answer(&node, false).await.manifest_number, Some(previous_number));
-    assert!(client.get_status().await.unwrap().warnings.concat().contains("only some pages of manifest"));
-    node.publish_manifest().await;
-    assert_eq!(wait_for_answer(&node, true).await.manifest_number, Some(root.version));
-}
-
-#[tokio::test]
 async fn openapi_references_resolve() {
     let node = TestNode::start_robot();
     let text = node.build_request("GET", "/openapi.json").send().await.unwrap().text().await.unwrap();

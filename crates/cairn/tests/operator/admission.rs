@@ -21,7 +21,7 @@ fn is_refused(status: &Value) -> bool {
 }
 
 /// Returns `north`, at `north_address`, and `south`, once both list their archives. Their bundles list no other node.
-fn start_stations(workspace: &Workspace) -> ([NodeProcess; 2], SocketAddr) {
+pub fn start_stations(workspace: &Workspace) -> ([NodeProcess; 2], SocketAddr) {
     let [[north_address, api]] = allocate_addresses();
     workspace.run_command("fleet init");
     workspace.run_command(&format!(
@@ -267,7 +267,7 @@ fn start_revoked_robot(workspace: &Workspace) -> ([NodeProcess; 2], String) {
     (nodes, id)
 }
 
-fn query_valley(workspace: &Workspace, node: &str) -> Value {
+pub fn query_valley(workspace: &Workspace, node: &str) -> Value {
     workspace.write_file(
         "area.geojson",
         r#"{"type":"Polygon","coordinates":[[[20,68],[20.02,68],[20.02,68.02],[20,68.02],[20,68]]]}"#,

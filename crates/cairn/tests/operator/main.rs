@@ -8,6 +8,7 @@ mod files;
 mod footprints;
 mod mistakes;
 mod restarts;
+mod rollouts;
 mod routes;
 mod season;
 mod tokens;
