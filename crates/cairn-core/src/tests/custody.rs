@@ -15,6 +15,7 @@ use cairn_model::transfer::TransferClass::{Archive, Spare};
 
 use super::harness::*;
 use crate::driver::Event;
+use crate::status::CustodyState;
 
 const YEAR_MS: i64 = 365 * 86_400_000;
 
@@ -259,6 +260,22 @@ fn last_copy_goes_to_a_second_carrier_after_a_restart() {
     robot.restart_node();
     robot.open_link(STATION);
     assert_eq!(robot.list_offered(), [(1, Archive), (0, Spare)]);
+}
+
+#[test]
+fn progress_of_a_split_upload_survives_a_restart_before_its_link_closes() {
+    let mut robot = Harness::new(ROBOT);
+    robot.store_in_custody(0);
+    robot.advance_clock(1000);
+    for (range, expected) in [(0..CHUNK_BYTES, CustodyState::Local), (CHUNK_BYTES..SIZE_BYTES, CustodyState::InTransit)]
+    {
+        robot.open_link(SATELLITE);
+        assert_eq!(robot.iter_offer_entries().next().map(|entry| entry.range().start), Some(range.start));
+        let entry = OfferEntry::new(create_alias(0), SIZE_BYTES, &range, Archive);
+        robot.pass_message(SATELLITE, Message::Acknowledge(Offer { entries: vec![entry], ..Offer::default() }));
+        robot.restart_node();
+        assert_eq!(robot.node.get_custody_state(create_alias(0)), expected);
+    }
 }
 
 #[test]
