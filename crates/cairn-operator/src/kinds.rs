@@ -42,11 +42,11 @@ pub fn read_value_model(path: Option<&Path>, resolution: Resolution) -> Result<V
     Ok(ValueModel { resolution, kinds: parse_kinds_file(path, parse_kinds)? })
 }
 
-/// As [`read_value_model`], but the default kinds include the small layer of terrain, which scenarios do not capture.
+/// As [`read_value_model`], but the default kinds include the products of `cairn-ingest`, which scenarios do not capture.
 pub fn read_fleet_value_model(path: Option<&Path>, resolution: Resolution) -> Result<ValueModel> {
     let mut model = read_value_model(path, resolution)?;
     if path.is_none() {
-        model.kinds.extend(parse_kinds(include_str!("terrain_tile.toml"))?);
+        model.kinds.extend(parse_kinds(include_str!("ingest_kinds.toml"))?);
     }
     Ok(model)
 }

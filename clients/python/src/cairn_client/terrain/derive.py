@@ -35,6 +35,8 @@ MAX_GAP_CELL_COUNT = 3
 CELL_POSITIONS = [(0.5, 0.5), *itertools.product((0.25, 0.75), repeat=2)]
 # The parts of a tile that are further apart than twice this get footprints, and so tiles, of their own.
 PART_MARGIN_M = 5
+# Other values of a raster, such as -9999, stand for missing data that it does not declare.
+MIN_HEIGHT_M, MAX_HEIGHT_M = -900, 8900
 DEGREES_WKT = CRS.from_epsg(4326).to_wkt()
 
 
@@ -46,11 +48,11 @@ class DerivedTile:
 
 def fit_local_frame(transform: Affine, crs_wkt: str, column: float, row: float) -> tuple[MapFrame, Affine]:
     """Return a frame around (`column`, `row`), and the map from columns and rows to it."""
-    lon, lat = get_transformer(crs_wkt, DEGREES_WKT).transform(*(transform @ (column, row)))
-    if not (abs(lat) <= 90 and math.isfinite(lon)):
+    points = transform @ (column + np.array([0, 1, 0]), row + np.array([0, 0, 1]))
+    (lon, *lons), (lat, *lats) = degrees = np.array(get_transformer(crs_wkt, DEGREES_WKT).transform(*points)).tolist()
+    if not (np.abs(degrees) <= [[360], [90]]).all():
         raise TerrainError(f"the position {transform @ (column, row)} is not on Earth in {CRS(crs_wkt).name}")
-    frame, ends = MapFrame(lat, lon), transform @ (column + np.array([1, 0]), row + np.array([0, 1]))
-    lons, lats = get_transformer(crs_wkt, DEGREES_WKT).transform(*ends)
+    frame = MapFrame(lat, lon)
     right, down = (frame.project_geometry(shapely.Point(point)).coords[0] for point in zip(lons, lats, strict=True))
     return frame, Affine(right[0], down[0], 0, right[1], down[1], 0) @ Affine.translation(-column, -row)
 
@@ -103,11 +105,16 @@ def split_evenly(cell_count: int) -> Iterator[tuple[int, int]]:
     return itertools.pairwise(index * cell_count // block_count for index in range(block_count + 1))
 
 
-def iter_raster_tiles(dataset: DatasetReader, metres_per_unit: float = 1) -> Iterator[DerivedTile]:
-    """Yield the tiles of the first band, whose heights have `metres_per_unit`. Cells under 1 m are averaged."""
-    if dataset.crs is None:
+def iter_raster_tiles(
+    dataset: DatasetReader, metres_per_unit: float = 1, crs: CRS | None = None
+) -> Iterator[DerivedTile]:
+    """Yield the tiles of the first band, whose heights have `metres_per_unit`. Cells under 1 m are averaged.
+
+    `crs` replaces the dataset's own.
+    """
+    if (crs := crs or dataset.crs) is None:
         raise TerrainError("the raster has no coordinate system")
-    crs_wkt = CRS(dataset.crs.to_wkt()).to_2d().to_wkt()
+    crs_wkt = CRS(crs.to_wkt()).to_2d().to_wkt()
     cell_m = measure_cell_m(fit_local_frame(dataset.transform, crs_wkt, dataset.width / 2, dataset.height / 2)[1])
     if max(cell_m) > MAX_CELL_M:
         raise TerrainError(f"the raster's cells of {max(cell_m):.1f} m are above {MAX_CELL_M} m, too large for slopes")
@@ -122,7 +129,7 @@ def iter_raster_tiles(dataset: DatasetReader, metres_per_unit: float = 1) -> Ite
         options = {"out_shape": (height, width), "out_dtype": "float64", "resampling": Resampling.average}
         values = dataset.read(1, window=window, masked=True, **options).filled(np.nan)
         heights = (values * dataset.scales[0] + dataset.offsets[0]) * metres_per_unit
-        heights[np.isinf(heights)] = np.nan
+        heights[(heights < MIN_HEIGHT_M) | (heights > MAX_HEIGHT_M)] = np.nan
         transform = dataset.transform @ Affine.scale(x_factor, y_factor) @ Affine.translation(first_column, first_row)
         interior = np.s_[top - first_row : bottom - first_row, left - first_column : right - first_column]
         yield from iter_block_tiles(Raster(heights, transform, crs_wkt), interior)
@@ -165,6 +172,14 @@ def find_first_edge(coordinates: Values) -> float:
     return math.floor(float(coordinates.min()) - phase) + phase
 
 
+def fit_cell_sizes(position: Values, crs: CRS) -> list[float]:
+    """Return the width and height, in the units of `crs`, of a cell of about `CELL_M` at `position`."""
+    probe = Affine.translation(*position) @ Affine.scale(1e-5 if crs.is_geographic else 1)
+    sides_m = measure_cell_m(fit_local_frame(probe, crs.to_2d().to_wkt(), 0, 0)[1])
+    # Rounding to two digits keeps cells of exactly one unit in a projection whose scale is near 1.
+    return [float(f"{probe.a * CELL_M / side_m:.1e}") for side_m in sides_m]
+
+
 def iter_cloud_tiles(xs: Values, ys: Values, heights_m: Values, crs: CRS) -> Iterator[DerivedTile]:
     """Yield the tiles of the surface through the points. Pass only ground points, if the cloud has classes."""
     points = np.column_stack([xs, ys, heights_m])
@@ -172,11 +187,7 @@ def iter_cloud_tiles(xs: Values, ys: Values, heights_m: Values, crs: CRS) -> Ite
     if not len(points):
         return
     crs_wkt = crs.to_2d().to_wkt()
-    probe = Affine.translation(*np.median(points[:, :2], axis=0)) @ Affine.scale(1e-5 if crs.is_geographic else 1)
-    # Rounding to two digits keeps cells of exactly one unit in a projection whose scale is near 1.
-    sizes = [
-        float(f"{probe.a * CELL_M / side_m:.1e}") for side_m in measure_cell_m(fit_local_frame(probe, crs_wkt, 0, 0)[1])
-    ]
+    sizes = fit_cell_sizes(np.median(points[:, :2], axis=0), crs)
     left, top = find_first_edge(points[:, 0] / sizes[0]), -find_first_edge(-points[:, 1] / sizes[1])
     transform = Affine.scale(*sizes) @ Affine(1, 0, left, 0, -1, top)
     points[:, 0], points[:, 1] = np.maximum(~transform @ (points[:, 0], points[:, 1]), 0)
