@@ -95,15 +95,15 @@ pub struct Health {
     pub lost_count: u64,
     #[prost(int64, optional, tag = "9")]
     pub plan_expires_at: Option<Timestamp>,
-    /// The newest header format that the node reads. The first release, which reads only 1, leaves it out.
+    /// The newest header format that the node reads. A stored record of release 0.1.0, which reads only 1, lacks it.
     #[prost(uint32, optional, tag = "20")]
     pub header_format: Option<u32>,
     /// The index of the source that uses most of the node's full table of headers.
     #[prost(uint32, optional, tag = "65")]
     pub crowding_source: Option<u32>,
-    /// This and `driver_report` are `None` from the first release.
-    #[prost(uint64, optional, tag = "10")]
-    pub cache_bytes: Option<u64>,
+    #[prost(uint64, required, tag = "10")]
+    pub cache_bytes: u64,
+    /// `None` if the driver has set none, as in a simulation.
     #[prost(message, optional, tag = "11")]
     pub driver_report: Option<DriverReport>,
 }
@@ -130,13 +130,13 @@ pub struct DriverReport {
     /// The lost sole copies that only the store knows of. [`Health::lost_count`] includes them.
     #[prost(uint64, tag = "7")]
     pub unidentified_loss_count: u64,
-    /// The capacity if no other file took space. `None` from release 0.3.0 and earlier.
+    /// The capacity if no other file took space. `None` in a stored record of release 0.3.0 or earlier.
     #[prost(uint64, optional, tag = "8")]
     pub nominal_capacity_bytes: Option<u64>,
     /// Set instead of `clock_error_ms` if the node disagrees with its only peer.
     #[prost(message, optional, tag = "9")]
     pub clock_disagreement: Option<ClockDisagreement>,
-    /// The sum of the versions of the manifest's pages. `None` from release 0.3.0 and earlier.
+    /// The sum of the versions of the manifest's pages. `None` in a stored record of release 0.3.0 or earlier.
     #[prost(uint64, optional, tag = "10")]
     pub manifest_version_sum: Option<u64>,
     /// How many of [`Health::item_count`] are further aliases of an id.

@@ -131,7 +131,7 @@ pub struct PendingHeaders {
     #[prost(message, required, tag = "2")]
     pub aliases: EncodedAliasSet,
     /// The entry names no header. It says that the station's full table declines those of `extent.source` up to
-    /// `extent.latest_at`, so the other stations list the pending ones.
+    /// `extent.latest_at`, so the other stations list the pending ones. Only release 0.4.0 sets it.
     #[prost(bool, tag = "3")]
     pub is_declined: bool,
 }

@@ -67,7 +67,7 @@ pub fn build_health(services: &Services, role: &dyn RoleHandler, driver_report: 
         crowding_source: services.headers.find_crowding_source().map(|source| source.0.into()),
         lost_count: role.list_lost(services).len() as u64 + unidentified_loss_count,
         plan_expires_at: context.config.plan.find_coverage_end(context.fleet(), context.id(), context.now),
-        cache_bytes: Some(inventory.get_cache_bytes() + releasable_bytes),
+        cache_bytes: inventory.get_cache_bytes() + releasable_bytes,
         driver_report: driver_report.map(|report| DriverReport { clock_error_ms, clock_disagreement, ..report }),
     }
 }

@@ -60,7 +60,7 @@ fn get_station_free_bytes(context: &Context, records: &RecordTable, station: Nod
     }
     let health = get_health(station).and_then(|health| Health::decode(health.record.body()).ok());
     health.map_or(u64::MAX, |health| {
-        (health.capacity_bytes.saturating_add(health.cache_bytes.unwrap_or(0))).saturating_sub(health.used_bytes)
+        (health.capacity_bytes.saturating_add(health.cache_bytes)).saturating_sub(health.used_bytes)
     })
 }
 

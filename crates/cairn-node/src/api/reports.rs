@@ -105,8 +105,8 @@ fn get_clock_error_ms(health: &status::Health) -> i64 {
 }
 
 fn convert_health(health: &status::Health, reported_at: Timestamp) -> Health {
-    let details = health.driver_report.zip(health.cache_bytes).map(|(report, cache_bytes)| HealthDetails {
-        free_bytes: health.capacity_bytes.saturating_sub(health.used_bytes.saturating_sub(cache_bytes)),
+    let details = health.driver_report.map(|report| HealthDetails {
+        free_bytes: health.capacity_bytes.saturating_sub(health.used_bytes.saturating_sub(health.cache_bytes)),
         nominal_capacity_bytes: report.nominal_capacity_bytes,
         manifest_number: report.manifest_number,
         manifest_version_sum: report.manifest_version_sum,
