@@ -43,6 +43,8 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [Headers ahead of payloads](header-exchange.md). Partly superseded by the next two.
 - [One robot's flood, corrections and old hazards](header-fairness.md)
 - [Compact headers](compact-headers.md)
+- [A station declines no header](station-declines-no-header.md)
+- [Retracted pending headers on every role](retracted-headers-on-every-role.md)
 - [Control bytes per pass](control-bytes.md)
 - [What the fleet has, and estimated recall](known-coverage.md)
 - [What the next pass adds, and captures that are not known yet](intent-progress.md)
@@ -75,6 +77,7 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [Transport: pacing, back-off and dialing](transport.md). Partly superseded by [rate-estimation](rate-estimation.md).
 - [Finding a link's rate when the plan is wrong](rate-estimation.md)
 - [Finding peers that the plan does not announce](discovery.md)
+- [Deleting the header and link code for releases before 0.4.0](links-before-0.4.0.md)
 - [One scheduler per link](link-scheduler.md)
 - [The start of a crowded pass](crowded-passes.md)
 - [Many robots on one radio channel](shared-radio.md)
@@ -357,6 +360,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A station that could not write kept claiming completeness](read-only-station-claims.md)
 - [A readmission revived the receipts of a replaced disk](readmission-revives-receipts.md)
 - [A restored station did not compare state with a readmitted one](readmitted-station-is-not-compared.md)
+- [Rebuilding every station's index dropped recent pending headers](rebuild-drops-pending-headers.md)
 - [An index rebuild forgot a missing segment file](rebuild-forgets-missing-segment.md)
 - [A passing read error during a rebuild hid lost puts](rebuild-skips-unread-losses.md)
 - [Receipts for payloads that a station cannot read](receipts-in-an-outage.md)
