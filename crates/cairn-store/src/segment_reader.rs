@@ -15,8 +15,9 @@ use crate::page_cache::read_from_disk;
 use crate::payload_store::LoadedBytes;
 use crate::segments::{SECTOR_BYTES, SEGMENT_BYTES, Segments, read_or_fill_zeros};
 
-/// The kernel does not read ahead for `O_DIRECT`.
-const READ_AHEAD_BYTES: u64 = 1 << 20;
+/// The kernel does not read ahead for `O_DIRECT`. The length doubles from the first to the second while reads are sequential.
+const MIN_READ_AHEAD_BYTES: u64 = 64 << 10;
+const MAX_READ_AHEAD_BYTES: u64 = 2 << 20;
 
 pub struct SegmentReader {
     segments: Arc<Segments>,
@@ -40,7 +41,12 @@ impl ReadAhead {
                 Some(file) => read_from_disk(file, offset..SEGMENT_BYTES.min(offset + (end_address - address))),
                 None => Ok(Bytes::new()),
             };
-            let extended_end = (address + READ_AHEAD_BYTES).min(self.addresses.end);
+            let next_bytes = (2 * self.loaded.bytes.len() as u64).clamp(MIN_READ_AHEAD_BYTES, MAX_READ_AHEAD_BYTES);
+            let is_sequential = address
+                .checked_sub(self.loaded.start_address)
+                .is_some_and(|it| it <= next_bytes + MIN_READ_AHEAD_BYTES);
+            let length = if is_sequential { next_bytes } else { MIN_READ_AHEAD_BYTES };
+            let extended_end = (address + length).min(self.addresses.end);
             let bytes = if self.addresses.contains(&address) && extended_end > end_address {
                 read_until(extended_end).or_else(|_| {
                     self.addresses.start = extended_end;
