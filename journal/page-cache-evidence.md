@@ -46,7 +46,19 @@ Rejected: restarting at every failed sync, as PostgreSQL does, would stop reads 
 
 ## Cost
 
-Not yet measured on an idle machine.
+Real processes of the dev profile, alternated on a busy machine; medians in ms, with ranges. Puts and starts ran on ext4 on a loop device, 15 times. The others ran 5 times on a virtual disk, with 1,560 records of 101 MB.
+
+| | 0.4.0 | Now |
+| --- | --- | --- |
+| 10 puts of 1 MB | 73 (56 to 93) | 77 (63 to 101) |
+| 100 puts of 1 kB | 161 (137 to 301) | 164 (133 to 292) |
+| A start after small puts | 25 (15 to 37) | 31 (21 to 63) |
+| A start after a kill | 23 (15 to 66) | 28 (21 to 58) |
+| `repair --check` | 70 (60 to 79) | 153 (127 to 186) |
+| `repair --rebuild-index` | 297 (216 to 415) | 530 (459 to 731) |
+
+A second run of 30 starts gave 29 and 32 ms, and 28 and 30 ms without the zeros that follow small puts. The check and the rebuild of 0.4.0 read a warm cache.
+A start after a kill reads the log from the disk, which is up to 96 MiB on a station. A pack in a directory is now read from its disk after its upload and before its release; that was not measured.
 
 **Open.** A download is served from the cache while that verifies, so `cairn import` counts a payload as held whose disk copy has decayed since; the scrub finds that.
 A mapping of the index's log by another program defeats its reload.
