@@ -265,12 +265,14 @@ fn last_copy_goes_to_a_second_carrier_after_a_restart() {
 #[test]
 fn progress_of_a_split_upload_survives_a_restart_before_its_link_closes() {
     let mut robot = Harness::new(ROBOT);
-    robot.store_in_custody(0);
-    robot.advance_clock(1000);
-    for (range, expected) in [(0..CHUNK_BYTES, CustodyState::Local), (CHUNK_BYTES..SIZE_BYTES, CustodyState::InTransit)]
-    {
+    (0..3).for_each(|sequence| robot.store_in_custody(sequence));
+    let passes = [(1, 0..CHUNK_BYTES, CustodyState::Local), (2, CHUNK_BYTES..SIZE_BYTES, CustodyState::InTransit)];
+    for (other_sequence, range, expected) in passes {
         robot.open_link(SATELLITE);
-        assert_eq!(robot.iter_offer_entries().next().map(|entry| entry.range().start), Some(range.start));
+        let first_entry = robot.iter_offer_entries().find(|entry| entry.alias().sequence == 0);
+        assert_eq!(first_entry.map(|entry| entry.range().start), Some(range.start));
+        // The first deferred write after a start is due at once, so another upload takes it.
+        robot.pass_message(SATELLITE, Message::Acknowledge(create_offer(other_sequence)));
         let entry = OfferEntry::new(create_alias(0), SIZE_BYTES, &range, Archive);
         robot.pass_message(SATELLITE, Message::Acknowledge(Offer { entries: vec![entry], ..Offer::default() }));
         robot.restart_node();
