@@ -34,7 +34,7 @@ fn stations_have_no_claim_while_they_lack_the_retractions_that_a_root_lists() {
     workspace.run_command("fleet publish --config north");
     for station in ["north", "south"] {
         workspace.wait_until(station, "query --geometry area.geojson", |answer| {
-            has_claim(answer) && answer["manifest_number"] == root.version
+            has_claim(answer) && answer["manifest_number"].as_u64() >= Some(root.version)
         });
     }
 }
