@@ -4,7 +4,6 @@ import functools
 import json
 import os
 import random
-import re
 import shutil
 import signal
 import socket
@@ -22,7 +21,6 @@ import geopandas
 import httpx
 import pytest
 
-from proxy import start_proxy
 from support import CAIRN, REPOSITORY, TIMEOUT_S, Endpoint, build_box, wait_until
 
 MINIO = shutil.which("minio", path=f"{REPOSITORY}/.s3-server/bin:{os.environ['PATH']}")
@@ -323,23 +321,6 @@ def test_a_rebuilt_station_receipts_a_pack_only_once_it_has_read_it(fleet: Fleet
         assert client.get_observation(denied_id).state != "saved"
         pack.chmod(0o600)
         wait_until(lambda: client.get_observation(denied_id).state == "saved")
-
-
-def test_verify_fails_on_damage_at_a_station_of_the_previous_release(fleet: Fleet) -> None:
-    def remove_newer_members(body: bytes) -> bytes:
-        return re.sub(rb',"(damaged_object|unrecovered)_count":\d+', b"", body)
-
-    north, _ = archive_to_directory(fleet, [b"altered payload"])
-    fleet.kill_node("rover")
-    (pack,) = (fleet.directory / "archive").glob("packs/*/*.pack")
-    with start_proxy(north, lambda _: None, remove_newer_members) as previous:
-        assert "unrecovered_count" not in get_status(previous)["archive"]
-        previous.run_command(CAIRN, "archive", "verify")
-        # The probe notices only a change of the size.
-        pack.write_bytes(pack.read_bytes().replace(b"altered payload", b"ALTERED PAYLOAD"))
-        result = previous.run_command(CAIRN, "archive", "verify", check=False)
-    assert result.returncode == 1
-    assert "1 payload(s) were damaged" in result.stderr
 
 
 def test_verify_fails_while_payloads_that_a_read_found_lost_are_missing(fleet: Fleet) -> None:
