@@ -23,4 +23,4 @@ A peer of 0.4.0 has no fingerprint for the root, so it requests it again on each
 If two copies of the directory sign different areas with one number, nodes keep whichever whole set they have until a pull, which signs the areas again.
 
 **Tests.** `cairn-operator/tests/operator/rollouts.rs`, which includes the directory of each release, and the script above.
-On real processes, a chain of six nodes that alternated between 0.4.0 and this change spread manifests and plans in both directions, each in at most 1.1 s.
+On real processes, a chain of six nodes that alternated between 0.4.0 and this change spread manifests and plans in both directions, each in at most 1.4 s.

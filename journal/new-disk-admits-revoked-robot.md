@@ -14,4 +14,7 @@ Every release likewise admits a revoked robot that the station's bundle lists. `
 
 **How the error ends.** A station lists no archive until it has compared state with every other, and that comparison waits for the manifest's pages. The revocation then closes the link, and the captures after the cutoff leave all answers and stay archived.
 
-**Tests.** `tests/cases/new_disk_admits_later_revoked_robot.py`. In `cairn/tests/operator/admission.rs`: `lost_revocation_ends_the_link_and_hides_the_captures_once_it_arrives`, and `station_that_has_lost_a_revocation_refuses_the_robot`, which is expected to fail.
+**What the answer says.** It states the node's `manifest_number`, and [no claim counts](claims-need-their-manifest.md) under a manifest that is older than the claim's.
+
+**Tests.** `tests/cases/new_disk_admits_later_revoked_robot.py`. In `cairn/tests/operator/admission.rs`: `lost_revocation_ends_the_link_and_hides_the_captures_once_it_arrives`, and
+`station_that_has_lost_a_revocation_states_its_old_manifest_and_makes_no_claim`, which replaces a test that required the impossible refusal.
