@@ -1,13 +1,14 @@
 """The rest of a robot's ROS graph, for test_ros.py. It answers each line of JSON on standard input with one line.
 
 A request may set the `fix`, and publish a `path`, a `hole`, `holes`, an `outline`, a `note`, a `pose` or a `reading`.
-The reply has the last mask, heartbeat and diagnostics, and the costs at the points of `probes`.
+The reply has the last mask, heartbeat and diagnostics, and the costs of the mask and of the terrain at `probes`.
 """
 
 import json
 import sys
 import threading
 import time
+from collections import deque
 from typing import Any
 
 import numpy as np
@@ -71,6 +72,7 @@ def main() -> None:
     node = rclpy.create_node("peer")
     state: dict[str, Any] = {}
     masks: list[OccupancyGrid] = []
+    terrain_grids: deque[OccupancyGrid] = deque(maxlen=1)
     # Once this is false again, every fix repeats the last stamp.
     options: dict[str, Any] = {"has_stamped_fixes": False, "fix_offset_s": 0}
     fix = NavSatFix(status=NavSatStatus(status=NavSatStatus.STATUS_NO_FIX))
@@ -89,6 +91,7 @@ def main() -> None:
     # As in Nav2's keepout filter.
     mask_qos = QoSProfile(depth=1, durability=DurabilityPolicy.TRANSIENT_LOCAL)
     node.create_subscription(OccupancyGrid, "keepout_filter_mask", handle_mask, mask_qos)
+    node.create_subscription(OccupancyGrid, "terrain_map", lambda grid: terrain_grids.append(grid), mask_qos)
     node.create_subscription(Header, "keepout_filter_mask/heartbeat", handle_heartbeat, 1)
     node.create_subscription(DiagnosticArray, "/diagnostics", handle_diagnostics, 10)
     node.create_timer(0.1, publish_fix)
@@ -124,6 +127,9 @@ def main() -> None:
             publishers["notes"].publish(String(data=request["note"]))
         is_connected = all(publisher.get_subscription_count() for publisher in publishers.values())
         costs = [find_cost(mask, x, y) for mask in masks for x, y in request.get("probes", [])]
+        state["terrain_costs"] = [
+            find_cost(it, x, y) for it in terrain_grids.copy() for x, y in request.get("probes", [])
+        ]
         state["publisher_count"] = node.count_publishers("keepout_filter_mask")
         print(json.dumps(state | {"is_connected": is_connected, "probed_costs": costs}), flush=True)
     stop_requested.set()

@@ -35,14 +35,18 @@ def write_raster(path: Path, heights: NDArray[np.float64], transform: Affine = O
     return path
 
 
+def add_terrain_kinds(scenario_directory: Path) -> None:
+    with (scenario_directory / "scenario.toml").open("a") as file:
+        for kind in ("terrain_scan", "terrain_tile"):
+            file.write(f"[kinds.{kind}]\nweight = 1.0\nhalf_life_s = 259200\ndistinct = false\n")
+
+
 @contextmanager
 def start_terrain_fleet(directory: Path) -> Iterator[dict[str, Endpoint]]:
     """Yield the endpoints of the fleet of `write_scenario`, with both kinds of terrain."""
     (scenario := directory / "scenario").mkdir()
     write_scenario(scenario)
-    with (scenario / "scenario.toml").open("a") as file:
-        for kind in ("terrain_scan", "terrain_tile"):
-            file.write(f"[kinds.{kind}]\nweight = 1.0\nhalf_life_s = 259200\ndistinct = false\n")
+    add_terrain_kinds(scenario)
     with start_cairn("cluster", "up", scenario, "--state-directory", directory / "state") as lines:
         assert "nodes are ready" in next(lines, "")
         entries = json.loads((directory / "state/endpoints.json").read_text())

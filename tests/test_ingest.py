@@ -51,7 +51,6 @@ class Fleet:
         start = time.strftime("%FT%TZ", time.gmtime())
         for arguments in (
             ["fleet", "init", *(["--kinds", kinds] if kinds else [])],
-            *([] if kinds else [["fleet", "update", "--kinds", KINDS_PATH]]),  # TEMP
             ["fleet", "add", "--from", "nodes.csv"],
             ["plan", "publish", "contacts.csv", "--start", start, "--offline"],
         ):
@@ -187,6 +186,7 @@ def test_missing_kind_gets_advice_that_works(fleet, files, tmp_path):
     fleet.create(kinds=kinds_path)
     with fleet.start_node("rover"):
         output = fleet.run_ingest()
+        assert "'Thaw_hole' is none of the fleet's: thaw_hole" in fleet.run_ingest("--kind", "Thaw_hole", status=1)
     assert "the fleet lacks the kind 'photo'" in output
     kinds_path.write_text(output[output.index("[kinds.photo]") : output.index("[1/1]")])
     subprocess.run([CAIRN, "fleet", "update", "--kinds", kinds_path], cwd=tmp_path, check=True)

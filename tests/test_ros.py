@@ -15,15 +15,20 @@ from typing import Any
 
 import numpy as np
 import pytest
+import rasterio
 import shapely
+from affine import Affine
 from cairn_client import Client
 from cairn_client.models import Header
+from cairn_client.terrain.costmap import build_map
+from cairn_client.terrain.derive import iter_raster_tiles
 from cairn_client.terrain.frame import MapFrame
 from cairn_ros.keepout import MAX_CELL_COUNT, compute_extent, draw_mask
 from pyproj import Geod
 from shapely.geometry import LineString, Point
 
 from support import CAIRN, REPOSITORY, START, TIMEOUT_S, Endpoint, start_cairn, wait_until, write_scenario
+from terrain_support import add_terrain_kinds, create_heights, write_raster
 
 ROS_PYTHON = REPOSITORY / ".venv-ros/bin/python"  # From scripts/install-ros.
 PR_SET_CHILD_SUBREAPER = 36
@@ -128,6 +133,7 @@ def fleet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Fleet]:
     scenario_directory = tmp_path_factory.mktemp("scenario")
     state_directory = tmp_path_factory.mktemp("state")
     write_scenario(scenario_directory)
+    add_terrain_kinds(scenario_directory)
     with start_cairn("cluster", "up", scenario_directory, "--state-directory", state_directory) as lines:
         assert "nodes are ready" in next(lines, "")
         yield Fleet(state_directory)
@@ -601,6 +607,53 @@ def test_driving_on_the_track_does_not_extend_it_and_it_expires(start_robot: Cal
     drive_robot(robot, 105_000, [(7, 0.1)] + [(5, 1.2)] * 5)
     assert robot.send_request(probes=[(5, 1.2), (5, 2.2)])["probed_costs"] == [0, 100]
     robot.wait_for_state(costs=[100])
+
+
+def test_the_terrain_grid_is_that_of_build_map_and_closes_with_the_mask(
+    fleet: Fleet, start_robot: Callable[..., Robot], tmp_path: Path
+) -> None:
+    def wait_for_terrain(costs: list[int]) -> None:
+        wait_until(lambda: robot.send_request(probes=probes)["terrain_costs"] == costs)
+
+    def compute_costs() -> list[int]:
+        ground = frame.convert_to_geojson(shapely.box(-100, -100, 100, 100))
+        cost_map = build_map(client, geometry=ground, max_age_s=3600, max_slope_deg=5, hazard_margin_m=1, frame=frame)
+        return [int(cost_map.costs[cost_map.extent.locate_cell(Point(probe))]) for probe in probes]
+
+    client, datum = fleet.create_client("rover"), locate_point(0, -3000)
+    frame, probes = MapFrame(datum["lat"], datum["lon"], 0.5), [(x + 0.5, x // 2 + 0.5) for x in range(-70, 70)]
+    path = write_raster(
+        tmp_path / "a.tif", create_heights(90, 90), Affine(1, 0, -45, 0, -1, 45), frame.get_crs().to_wkt()
+    )
+    with rasterio.open(path) as dataset:
+        [tile] = iter_raster_tiles(dataset)
+    client.put_observation(
+        tile.payload, kind="terrain_tile", captured_at=START, footprint=tile.footprint.polygon, **datum
+    )
+    robot = start_at(start_robot, "rover", -3000, datum_yaw_rad=0.5, max_slope_deg=5, terrain_interval_s=3600)
+    robot.wait_for_status("answer", "OK")
+    costs = compute_costs()
+    assert {-1, 100} < set(costs)
+    wait_for_terrain(costs)
+
+    # The slopes are not redrawn during this test, so each change comes from the mask.
+    client.put_observation(b"hole", kind="thaw_hole", captured_at=START, radius_m=4, **datum)
+    wait_until(lambda: robot.send_request(probes=probes)["terrain_costs"][68:72] == [100] * 4)
+    assert costs[68:72] != [100] * 4
+    with fleet.pause_node("rover"):
+        wait_for_terrain([100] * len(probes))
+    wait_until(lambda: robot.send_request(probes=probes)["terrain_costs"][:60] == costs[:60])
+    with pause_process(robot.bridge.pid):
+        wait_for_terrain([100] * len(probes))
+    wait_until(lambda: robot.send_request(probes=probes)["terrain_costs"][:60] == costs[:60])
+    robot.bridge.kill()
+    wait_for_terrain([100] * len(probes))
+
+
+def test_the_terrain_grid_of_unverified_ground_is_closed_except_on_the_track(start_robot: Callable[..., Robot]) -> None:
+    robot = start_at(start_robot, "offline", -6000, max_slope_deg=5)
+    drive_robot(robot, -6000, [(x, 0) for x in range(0, 12, 2)])
+    wait_until(lambda: robot.send_request(probes=[(3, 0.1), (3, 4)])["terrain_costs"] == [-1, 100])
 
 
 def test_a_message_with_a_frame_gets_a_georeference(fleet: Fleet, start_robot: Callable[..., Robot]) -> None:

@@ -7,6 +7,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
+from typing import TYPE_CHECKING
 
 import numpy as np
 import rclpy
@@ -31,6 +32,9 @@ from .pauses import PauseTracker
 from .recorder import TopicRecorder
 from .settings import parse_settings
 from .track import Track
+
+if TYPE_CHECKING:
+    from .terrain_publisher import TerrainPublisher
 
 POSITION_INTERVAL_S = 10
 FIX_QOS = QoSProfile(depth=1, reliability=ReliabilityPolicy.BEST_EFFORT)
@@ -79,7 +83,15 @@ class Bridge:
         self._report_result: tuple[list[str], dict[str, object]] = ([], {})
 
         # Without a fix the robot may be anywhere, so the server's mask, which closes all ground, stays until then.
-        self._mask = MaskClient(node, settings.map_frame)
+        self._publishers: list[MaskClient | TerrainPublisher] = [MaskClient(node, settings.map_frame)]
+        steps = [self._update_mask, self._send_reports]
+        if settings.max_slope_deg is not None:
+            # Only this needs GDAL.
+            from . import terrain_publisher
+
+            terrain = terrain_publisher.TerrainPublisher(node, self._client, frame, settings, settings.max_slope_deg)
+            self._publishers.append(terrain)
+            steps.append(terrain.redraw_slopes)
         self._diagnostics_publisher = node.create_publisher(DiagnosticArray, "/diagnostics", 10)
         node.create_subscription(NavSatFix, "gps/fix", self._handle_fix, FIX_QOS)
         node.create_subscription(Path, "plan", self._handle_path, 1)
@@ -91,7 +103,7 @@ class Bridge:
             )
             for topic in settings.observations.values()
         ]
-        for run_step in (self._update_mask, self._send_reports):
+        for run_step in steps:
             threading.Thread(target=self._repeat_step, args=(run_step,), daemon=True).start()
 
     def spin_once(self) -> None:
@@ -101,14 +113,16 @@ class Bridge:
         # This precedes the renewal, so that the mask from before a pause gets no new lease.
         if now_s - self._mask_updated_at_s > self._update_timeout_s and self._answer_result[0] != [OVERDUE_FAILURE]:
             self._close_mask(OVERDUE_FAILURE)
-        self._mask.renew_lease()
+        for publisher in self._publishers:
+            publisher.renew_lease()
         if now_s - self._diagnosed_at_s >= self.settings.update_interval_s:
             self._diagnosed_at_s = now_s
             self._publish_diagnostics()
 
     def stop_updates(self) -> bool:
         """Close the mask, and store the messages that have arrived. Return whether the node confirmed them all."""
-        self._mask.end_lease()
+        for publisher in self._publishers:
+            publisher.end_lease()
         deadline_s = time.monotonic() + STOP_BACKLOG_TIMEOUT_S
         self._take_backlog(deadline_s)
         started_at_s = time.monotonic()
@@ -167,7 +181,8 @@ class Bridge:
             self._path_failure = self._unreported_path_failure = f"the path was not stored: {error}"
 
     def _close_mask(self, failure: str) -> None:
-        self._mask.close_mask(self.settings.unverified_cost)
+        for publisher in self._publishers:
+            publisher.close_mask(self.settings.unverified_cost)
         self._answer_result = ([failure], {})
 
     def _update_mask(self) -> None:
@@ -179,7 +194,8 @@ class Bridge:
                 if time.monotonic() - started_at_s > self._update_timeout_s:
                     failures.append(OVERDUE_FAILURE)
                 min_cost = np.int8(self.settings.unverified_cost if failures else 0)
-                self._mask.set_mask(mask.extent, np.maximum(mask.costs, min_cost))
+                for publisher in self._publishers:
+                    publisher.set_mask(mask.extent, np.maximum(mask.costs, min_cost))
                 self._answer_result = (failures + mask.failures, mask.values)
         except Exception as error:  # Every failure closes the mask.
             self._close_mask(f"the mask could not be drawn: {error!r}")
@@ -203,8 +219,7 @@ class Bridge:
         for recorder in self._recorders:
             failures, values = failures + recorder.list_failures(), values | recorder.get_values()
         answer_failures, answer_values = self._answer_result
-        if mask_failure := self._mask.failure:
-            answer_failures = [*answer_failures, mask_failure]
+        answer_failures = answer_failures + [failure for it in self._publishers if (failure := it.failure)]
         statuses = [
             self._build_status("answer", answer_failures, answer_values),
             self._build_status("reports", failures, values),

@@ -37,10 +37,11 @@ BUSY_FAILURE = "another bridge holds the lease, or the mask server is stopping"
 class MaskClient:
     """Any thread may call it. A thread of its own uses the socket."""
 
-    def __init__(self, node: Node, frame_name: str) -> None:
+    def __init__(self, node: Node, frame_name: str, topic: str = MASK_TOPIC) -> None:
         self._node = node
+        self._topic = topic
         self._frame_name = frame_name
-        self._address = get_socket_address(node)
+        self._address = get_socket_address(node, topic)
         self._server_process: subprocess.Popen[bytes] | None = None
         self._started_at_s = 0.0
         self._condition = threading.Condition()
@@ -142,8 +143,10 @@ class MaskClient:
             process.kill()
         if process:
             self._node.get_logger().error(f"the mask server has exited with status {process.wait()}; starting another")
-        topic, frame_name = self._node.resolve_topic_name(MASK_TOPIC), json.dumps(self._frame_name)
+        topic, frame_name = self._node.resolve_topic_name(self._topic), json.dumps(self._frame_name)
         remappings = ["-r", f"{MASK_TOPIC}:={topic}", "-r", f"__ns:={self._node.get_namespace()}"]
+        if self._topic != MASK_TOPIC:
+            remappings += ["-r", f"__node:=cairn_{self._topic}_server"]
         arguments = ["--ros-args", *remappings, "-p", f"map_frame:={frame_name}"]
         # It outlives the bridge, so it shares neither the process group nor the pipes of a launcher, nor the token.
         self._server_process = subprocess.Popen(

@@ -23,9 +23,9 @@ BUSY_REPLY = b"B"
 CREDENTIALS = struct.Struct("iII")
 
 
-def get_socket_address(node: Node) -> str:
-    """Return the abstract Unix address for the node's mask topic. The kernel lets one live process bind it."""
-    key = f"{node.context.get_domain_id()} {node.resolve_topic_name(MASK_TOPIC)}"
+def get_socket_address(node: Node, topic: str = MASK_TOPIC) -> str:
+    """Return the abstract Unix address for the server of `topic`. The kernel lets one live process bind it."""
+    key = f"{node.context.get_domain_id()} {node.resolve_topic_name(topic)}"
     return f"\0cairn-mask-{hashlib.sha256(key.encode()).hexdigest()}"
 
 

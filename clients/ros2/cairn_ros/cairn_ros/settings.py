@@ -45,6 +45,9 @@ class Settings(_Parameters):
     track_width_m: float = Field(default=3, ge=0)
     max_track_age_s: float = Field(default=3600, gt=0)
 
+    max_slope_deg: float | None = Field(default=None, gt=0, le=90)
+    terrain_interval_s: float = Field(default=10, gt=0)
+
     intent_name: str = "ros-path"
     route_buffer_m: float = Field(default=50, gt=0)
     speed_m_per_s: float = Field(default=1, gt=0)

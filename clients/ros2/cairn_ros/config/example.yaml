@@ -6,6 +6,8 @@ cairn:
     # The mask is closed when the hazard headers are older than this.
     max_age_s: 10800
     hazard_kinds: [thaw_hole]
+    # This also publishes terrain_map. It needs the Python package cairn-client[terrain].
+    # max_slope_deg: 10
     observations:
       holes:
         topic: /detected_holes

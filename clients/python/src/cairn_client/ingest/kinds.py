@@ -23,12 +23,10 @@ HALF_LIFE_S = 259_200
 
 
 def describe_missing_kind(kind: str) -> str:
-    problem = f"the fleet lacks the kind {kind!r}, so such observations are archived, but neither listed nor prefetched"
-    if kind not in DEFAULT_KINDS:
-        return problem
     weight, is_distinct = DEFAULT_KINDS[kind]
     return (
-        f"{problem}. They take effect once the operator has put this into kinds.toml, and run "
+        f"the fleet lacks the kind {kind!r}, so such observations are archived, but neither listed nor prefetched. "
+        "They take effect once the operator has put this into kinds.toml, and run "
         "`cairn fleet update --kinds kinds.toml` and `cairn fleet publish`:\n"
         f"[kinds.{kind}]\nweight = {weight}\nhalf_life_s = {HALF_LIFE_S}\ndistinct = {str(is_distinct).lower()}"
     )

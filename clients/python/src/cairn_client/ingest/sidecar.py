@@ -69,7 +69,9 @@ def refuse_plain_number(value: object) -> object:
 class Fields(BaseModel):
     """The members of a sidecar. Most are options too."""
 
-    model_config = ConfigDict(extra="forbid", allow_inf_nan=False, coerce_numbers_to_str=True)
+    model_config = ConfigDict(
+        extra="forbid", allow_inf_nan=False, coerce_numbers_to_str=True, str_strip_whitespace=True
+    )
 
     captured_at: Annotated[datetime, BeforeValidator(refuse_plain_number)] | None = None
     time_zone: Annotated[str, validate_with(parse_time_zone)] | None = None

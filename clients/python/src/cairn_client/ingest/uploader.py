@@ -48,7 +48,10 @@ class Destination:
     checked_kinds: set[str] = field(default_factory=lambda: {PROPERTIES_KIND})
 
     def check_kind(self, kind: str) -> None:
-        if kind not in self.checked_kinds and kind not in (it.name for it in self.client.get_fleet().kinds):
+        """A misspelled kind would keep a hazard out of every answer, so only the default kinds may be missing."""
+        if kind not in self.checked_kinds and kind not in (names := [it.name for it in self.client.get_fleet().kinds]):
+            if kind not in DEFAULT_KINDS:
+                raise IngestError(f"kind {kind!r} is none of the fleet's: {', '.join(names)}")
             self.warn(describe_missing_kind(kind))
         self.checked_kinds.add(kind)
 
@@ -82,6 +85,7 @@ class FileUpload:
 
     def put_content(self) -> None:
         """The tiles go first: they are small, and they are what other robots drive on."""
+        self.destination.check_kind(self.kind)
         ground = self.content.whole.locate()
         try:
             if self.content.tiles is not None:
