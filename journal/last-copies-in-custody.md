@@ -35,6 +35,15 @@ A named capture used to precede last copies, and now follows them. [Second copie
 **A failed attempt.** Captures no longer displace copies with one receipt, so the limit on downloads at first counted those too. In seed 12101558 a robot then took nothing from two passes, for 85 s and 60 s, which breaks promise 4.
 The limit again counts only copies without a receipt.
 
+**Result.** 0.4.0 wrote the scenarios of search seeds 12100000 to 12102999, and both builds simulated those files at the same run seeds.
+The new build also had other fixes of 0.5.0, and lacked the last two of uploads. With those, the 29 scenarios in which 0.4.0 loses anything lose 236 (paired standard error 9). So the losses have not measurably changed.
+
+| | 0.4.0 | Sets and custody |
+| --- | --- | --- |
+| Saved, and without a copy at the end | 241 | 241 |
+| Refused captures | 9,967 | 10,127 |
+| Saved | 532,803 | 532,641 |
+
 **Cost.**
 
 - While only one station holds a full robot's cache, the robot [refuses captures](one-receipt-leaves-store-in-custody.md), and a full satellite refuses uploads. Downloads can fill it meanwhile.

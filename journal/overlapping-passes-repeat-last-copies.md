@@ -18,4 +18,7 @@ A satellite that is linked to two stations made the same mistake, and uses the s
 **A wrong first version** counted the link's own lease as another carrier. The acknowledgement of a split copy's rest starts that lease, so the link then postponed the ranges that would have made its copy whole.
 Regression 141123 lost such an observation avoidably at 2 of 8 run seeds, and at none after the correction.
 
-**Tests.** In `cairn-core/src/tests/eviction/last_copies/uploads.rs`.
+Lowering only granted copies took a round trip per window of grants. In seed 12100810 the other carrier had every copy, and the link sent nothing for 28 s.
+Until its first payload, a robot's link therefore ranks its whole queue, and that pass starts after 2 s.
+
+**Tests.** Both scenarios are regressions. More are in `cairn-core/src/tests/eviction/last_copies/uploads.rs`.
