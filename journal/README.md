@@ -37,6 +37,7 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 
 ## Answers and the API
 
+- [Terrain tiles and the map](terrain-map.md)
 - [What a query lists, and how fast](query-ranking.md). Partly superseded by [footprints](footprints.md).
 - [Overlapping the stages of a query, and a robot's memory](query-stages.md)
 - [Distinct kinds, exact footprints, corrections and watches](footprints.md)
@@ -100,6 +101,8 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 
 ## Testing, measurement and the rest
 
+- [Where the time goes](where-the-time-goes.md)
+- [The recall gate](recall-gate.md)
 - [The independent audit](audit.md)
 - [The checks that were loosened, judged again](loosened-checks.md)
 - [The baseline](baseline.md)

@@ -49,6 +49,11 @@ def read_table(path: Path) -> list[Row]:
         return list(csv.DictReader(file))
 
 
+def read_faults(scenario: Path) -> list[Row]:
+    path = scenario / "faults.csv"
+    return read_table(path) if path.exists() else []
+
+
 def parse_time(text: str) -> float:
     return float(text or "inf")
 
@@ -70,7 +75,7 @@ class Network:
         self.revocation_times: dict[str, float] = {}
         # By node and peer, which is empty for all peers.
         gaps: dict[tuple[str, str], list[Interval]] = defaultdict(list)
-        for fault in read_table(scenario / "faults.csv"):
+        for fault in read_faults(scenario):
             start_s = float(fault["start_s"])
             if fault["fault"] in DOWNTIME_FAULTS | {"link_down"}:
                 gaps[fault["node"], fault["peer"]].append((start_s, parse_time(fault["end_s"])))

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import duckdb
 
-from tools.losses.classify_losses import Network, Window, parse_time, read_table
+from tools.losses.classify_losses import Network, Window, parse_time, read_faults, read_table
 
 # The share of a link's bytes that IP, UDP and QUIC headers leave for payloads.
 PAYLOAD_SHARE = 0.96
@@ -35,7 +35,7 @@ class Links:
     def __init__(self, scenario: Path) -> None:
         self.network = Network(scenario)
         self.slowdowns = defaultdict(list)
-        for fault in read_table(scenario / "faults.csv"):
+        for fault in read_faults(scenario):
             if fault["fault"] == "link_slow":
                 period = float(fault["start_s"]), parse_time(fault["end_s"])
                 self.slowdowns[fault["node"], fault["peer"]].append((*period, float(fault["value"])))
