@@ -25,9 +25,16 @@ No node ever dropped a hazard's header because of a correction, so hazards are l
 **Confirmations** are in the manifest's page of settings, where 0.4.0 ignores them. In the list of retractions, 0.4.0 would have read one as an empty period, or as the undoing of a retraction of the same id.
 A confirmation of a whole robot names the number of its revocation. Comparing change numbers instead would let one copy of the directory confirm a theft that only another copy knew of.
 
-**What remains.** A thief's corrections still apply to that robot's own earlier observations. Voiding those would bring back everything that the robot had rightly corrected, so the operator retracts them.
+**Two further leaks**, which a model that had not written the fix found on real processes:
+
+- `cairn-map` drew unconfirmed tiles, because no entry said that it was one. A false flat tile made unscanned ground passable, and a false steep one closed another robot's flat ground. Entries now have `is_unconfirmed`, watches report its changes, and the map skips such tiles. A `value` of 0 would not do: a tile of a kind without weight has it too.
+- An unconfirmed correction superseded a confirmed observation of the same robot. If that one had corrected another robot's hazard, neither was current. It now applies only to unconfirmed ones.
+
+The same tester saw a full robot get back 18 of 18 displaced scans within a cycle of the revocation, and a robot of 0.4.0 under upgraded stations fail its check, as intended, until the operator confirmed the revoked robot.
+
+**What remains.** A thief's corrections still apply to that robot's own earlier observations. Voiding those would bring back everything that the robot had rightly corrected, so the operator retracts them, or confirms the originals.
 An unconfirmed item on board ties with others that are over 10.6 half-lives old, which have the lowest level too, and so delays them until its eviction. A station with over 50,000 candidates prefetches neither, so an unconfirmed hazard then stays pending unless an intent names it.
 
-**Tests.** `tests/cases/revoked_robot_hides_others.py`, on real processes, and the tests with `unconfirmed` or `confirmations` in their names.
+**Tests.** `tests/cases/revoked_robot_hides_others.py` and `revoked_robot_tile_opens_map.py`, on real processes, and the tests with `unconfirmed` or `confirmations` in their names.
 
 **Cost.** A robot that was merely retired needs one `fleet confirm`. Each revoked robot with scans in the queried ground adds one pass over the best scans.

@@ -2,7 +2,7 @@
 
 Before its cutoff, robot-2 dates a withdrawal of robot-1's hazard, a correction of one of its scans, and a wide scan over
 another. robot-0 therefore fetches neither scan. Queries, watches and the listing must follow the revocation, the confirmations
-and their undoing."""
+and their undoing. An unconfirmed correction does not replace a confirmed observation of robot-2 either."""
 
 from answers_support import *
 
@@ -17,6 +17,9 @@ with Fleet(get_base_port(19640), quotas, contacts) as fleet:
 
     def get_marks(entries):
         return {entry["id"]: entry["properties"].get("superseded_by", []) for entry in entries}
+
+    def list_unconfirmed_ids(entries):
+        return {entry["id"] for entry in entries if entry["properties"].get("is_unconfirmed")}
 
     def list_current_names(reader):
         answer = fleet.query_area(reader)
@@ -36,7 +39,8 @@ with Fleet(get_base_port(19640), quotas, contacts) as fleet:
             watched = {entry["id"]: entry for entry in answer["features"] + answer["pending"]}
             apply_changes(watched, fleet.watch_area(name, answer["cursor"])[1])
             queried = fleet.query_area(name)
-            if get_marks(watched.values()) != get_marks(queried["features"] + queried["pending"]):
+            entries = queried["features"] + queried["pending"]
+            if any(read(watched.values()) != read(entries) for read in (get_marks, list_unconfirmed_ids)):
                 finish_case(True, f"after {arguments}, the watch of {name} differs from a new query")
         listed_marks = fleet.send_request("station-0", "GET", "/v1/observations")[1]["superseded_by"]
         if (ids["hazard"] in listed_marks) == ("hazard" in expected_names):
@@ -51,7 +55,10 @@ with Fleet(get_base_port(19640), quotas, contacts) as fleet:
         "own_hazard": fleet.put_observation("robot-2", time_s=-7200, lat=68.025),
     }
     withdrawal_id = fleet.put_observation("robot-2", 1, -3600, supersedes=ids["hazard"])
-    fleet.put_observation("robot-2", 1, -3600, supersedes=f"{ids['corrected_scan']},{ids['own_hazard']}")
+    correction_id = fleet.put_observation(
+        "robot-2", 1, -3600, supersedes=f"{ids['corrected_scan']},{ids['own_hazard']}"
+    )
+    unconfirmed_ids = {ids["wide_scan"], withdrawal_id, correction_id}
     require_setup(all(map(fleet.wait_until_saved, ["robot-1", "robot-2"])), "saved observations")
     fleet.sleep_for(30)
     fleet.unblock_link("robot-0")
@@ -63,7 +70,10 @@ with Fleet(get_base_port(19640), quotas, contacts) as fleet:
     check_change(["revoke", "robot-2", "--cutoff", format_time(-60), "--force"], restored_names)
     if not fleet.wait_until(lambda: passes_check(fleet.query_area("robot-0"), 600), 300):
         finish_case(True, "robot-0 has no claim after the revocation")
-    check_change(["confirm", "robot-2", withdrawal_id], restored_names - {"hazard"})
+    check_change(["confirm", "robot-2", ids["own_hazard"]], set(ids))
+    if (flagged_ids := list_unconfirmed_ids(fleet.query_area("station-0")["features"])) != unconfirmed_ids:
+        finish_case(True, f"is_unconfirmed is set on {flagged_ids}, expected {unconfirmed_ids}")
+    check_change(["confirm", "robot-2", withdrawal_id], ids.keys() - {"hazard"})
     check_change(["confirm", "robot-2"], {"wide_scan"})
     check_change(["confirm", "robot-2", "--undo"], restored_names)
     check_change(["revoke", "robot-2", "--undo"], {"wide_scan"})

@@ -82,6 +82,8 @@ pub struct RankedItem {
     pub index: usize,
     /// What the item adds to those listed before it. For a pending item, what it would add to an empty answer.
     pub value: f64,
+    /// See [`crate::fleet::Retractions::is_unconfirmed`].
+    pub is_unconfirmed: bool,
 }
 
 /// What the same query without `limit` and `max_bytes` would list of one kind.
@@ -306,6 +308,7 @@ impl RankingBuilder<'_> {
         let to_ranked = |Valued(value, candidate)| RankedItem {
             index: candidate.index as usize,
             value: if candidate.is_unconfirmed { 0.0 } else { value },
+            is_unconfirmed: candidate.is_unconfirmed,
         };
         if pending.len() > limit {
             let limits = Query { limit: query.limit, ..Query::default() };
@@ -330,7 +333,8 @@ impl RankingBuilder<'_> {
             return false;
         }
         self.size_bytes = size_bytes;
-        self.ranking.items.push(RankedItem { index: candidate.index as usize, value });
+        let Candidate { index, is_unconfirmed, .. } = *candidate;
+        self.ranking.items.push(RankedItem { index: index as usize, value, is_unconfirmed });
         self.is_listed[candidate.index as usize] = true;
         if !candidate.is_in_future {
             self.replacements.add_successor(candidate.id_prefix);

@@ -207,6 +207,7 @@ export class AnswerPanel {
           downloadPayload(observation).catch((error) => showError(`The download failed: ${formatError(error)}`)),
         );
     const notes = [
+      ...(observation.is_unconfirmed ? [createWarning("Unconfirmed, from a revoked robot")] : []),
       ...(observation.captured_in_future ? [createWarning("Dated in the future, so it replaces nothing yet")] : []),
       ...this.#createLinks("Superseded by", "warning", observation.superseded_by),
       ...(observation.has_unknown_corrections ? [createWarning("May have unknown corrections")] : []),

@@ -76,6 +76,8 @@ export interface RankedHeader {
   captured_in_future?: boolean;
   supersedes?: string[];
   superseded_by?: string[];
+  has_unknown_corrections?: boolean;
+  is_unconfirmed?: boolean;
   value: number;
 }
 

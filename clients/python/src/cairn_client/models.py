@@ -66,6 +66,8 @@ class Observation(Header):
 class RankedHeader(Header):
     value: float
     """What the observation adds to those listed before it."""
+    is_unconfirmed: bool = False
+    """Its robot is revoked, and the operator has not confirmed it. It may be false, so it shows no safe ground."""
     captured_in_future: bool = False
     """`captured_at` is more than two minutes ahead of the node's clock, so the observation's age is unknown."""
     superseded_by: list[str] = []

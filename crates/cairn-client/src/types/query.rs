@@ -137,6 +137,9 @@ pub struct RankedHeader {
     pub header: Header,
     /// What the observation adds to those listed before it. In `pending`, what it would add to an empty answer.
     pub value: f64,
+    /// It is of a revoked robot, and the operator has not confirmed it. It may be false, so it shows no ground to be safe.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unconfirmed: bool,
     /// `captured_at` is more than two minutes ahead of the node's clock, so the observation's age is unknown. It hides no
     /// other observation, and does not count in `newest_age_s`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -161,6 +164,8 @@ impl<'de> Deserialize<'de> for RankedHeader {
         struct Members {
             value: f64,
             #[serde(default)]
+            is_unconfirmed: bool,
+            #[serde(default)]
             captured_in_future: bool,
             #[serde(default)]
             superseded_by: Vec<String>,
@@ -169,18 +174,16 @@ impl<'de> Deserialize<'de> for RankedHeader {
             route_offset_m: Option<f64>,
             passed_at: Option<Timestamp>,
         }
-        let (
-            header,
-            Members { value, captured_in_future, superseded_by, has_unknown_corrections, route_offset_m, passed_at },
-        ) = deserialize_with_header(deserializer)?;
+        let (header, members): (_, Members) = deserialize_with_header(deserializer)?;
         Ok(Self {
             header,
-            value,
-            captured_in_future,
-            superseded_by,
-            has_unknown_corrections,
-            route_offset_m,
-            passed_at,
+            value: members.value,
+            is_unconfirmed: members.is_unconfirmed,
+            captured_in_future: members.captured_in_future,
+            superseded_by: members.superseded_by,
+            has_unknown_corrections: members.has_unknown_corrections,
+            route_offset_m: members.route_offset_m,
+            passed_at: members.passed_at,
         })
     }
 }

@@ -107,7 +107,7 @@ fn filters_exclude_items_before_ranking() {
 
     let mut fleet = make_fleet();
     fleet.retractions.id_prefixes.extend([0, 2, 3]);
-    assert_eq!(run_query(&items, &fleet, all).items, [RankedItem { index: 1, value: 0.5 }]);
+    assert_eq!(run_query(&items, &fleet, all).items, [RankedItem { index: 1, value: 0.5, is_unconfirmed: false }]);
 }
 
 #[test]
@@ -214,7 +214,7 @@ fn repeated_reports_of_one_hole_rank_below_much_older_holes_of_the_same_cell() {
         rank_with_corrections(&items, &[], &[], query.clone()).items,
         rank_with_corrections(&[], &items, &[], query).pending,
     ] {
-        assert_eq!(listed[0], RankedItem { index: 5, value: make_fleet().model.compute_value(&items[5], NOW) });
+        assert_eq!((listed[0].index, listed[0].value), (5, make_fleet().model.compute_value(&items[5], NOW)));
         assert!((0..5).all(|index| list_indexes(&listed).contains(&index)), "{listed:?}");
     }
     assert_eq!(run_query(&items, &make_fleet(), Query::default()).items.len(), items.len());
@@ -305,7 +305,7 @@ fn an_item_that_covers_no_cell_of_the_region_is_listed_but_adds_no_coverage() {
     let position = Position::from_degrees(0.01, 0.0).unwrap();
     let items = [Item { position, ..make_item(0, REGION_CELL_COUNT..15, 0) }];
     let ranking = rank_with_corrections(&items, &[], &[], Query::default());
-    assert_eq!(ranking.items, [RankedItem { index: 0, value: 1.0 }]);
+    assert_eq!(ranking.items, [RankedItem { index: 0, value: 1.0, is_unconfirmed: false }]);
     assert_eq!((ranking.coverage[0].item_count, ranking.coverage[0].covered_cell_count), (1, 0));
 }
 

@@ -8,6 +8,7 @@ use cairn_model::clock::is_in_future;
 use cairn_model::footprint::{Footprint, Outline};
 use cairn_model::grid::Position;
 use cairn_model::observation::{HeaderFields, ObservationId};
+use cairn_model::ranking::RankedItem;
 use cairn_model::route::Route;
 use cairn_store::StoredCorrection;
 use jiff::fmt::temporal::DateTimePrinter;
@@ -117,7 +118,7 @@ pub fn append_feature(
     buffer: &mut Vec<u8>,
     id: ObservationId,
     header_bytes: &[u8],
-    value: f64,
+    ranked: RankedItem,
     now: Timestamp,
     corrections: &[StoredCorrection],
     route: Option<&Route>,
@@ -174,7 +175,8 @@ pub fn append_feature(
     header.outline.iter().for_each(|outline| append_footprint(buffer, outline));
     append_member(buffer, "width_m", header.outline.as_ref().and_then(get_width_m));
     append_member(buffer, "supersedes", omit_empty(header.supersedes.iter().map(ObservationId::to_string).collect()));
-    append_member(buffer, "value", Some(value));
+    append_member(buffer, "value", Some(ranked.value));
+    append_member(buffer, "is_unconfirmed", ranked.is_unconfirmed.then_some(true));
     append_member(buffer, "captured_in_future", is_in_future(header.captured_at, now).then_some(true));
     append_member(buffer, "superseded_by", omit_empty(list_successor_ids(corrections, id)));
     append_member(buffer, "has_unknown_corrections", has_unknown_corrections(corrections, id).then_some(true));
@@ -255,7 +257,7 @@ mod tests {
                 &mut actual,
                 envelope.id(),
                 &header.encode().unwrap(),
-                1e-300,
+                RankedItem { index: 0, value: 1e-300, is_unconfirmed: route.is_some() },
                 now,
                 corrections.as_slice().as_flattened(),
                 route,
@@ -264,6 +266,7 @@ mod tests {
             let expected = build_feature(&envelope, |header| RankedHeader {
                 header,
                 value: 1e-300,
+                is_unconfirmed: route.is_some(),
                 captured_in_future: route.is_some(),
                 superseded_by: corrections.iter().map(|_| successor.to_string()).collect(),
                 has_unknown_corrections: corrections.is_some(),

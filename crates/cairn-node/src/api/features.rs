@@ -66,7 +66,7 @@ impl FeatureEncoder {
                     &mut buffer,
                     id,
                     header_bytes,
-                    ranked.value,
+                    *ranked,
                     *ranked_at,
                     &scan.corrections,
                     self.route.as_deref(),

@@ -52,7 +52,8 @@ pub fn sort_corrections(corrections: &mut Vec<StoredCorrection>) {
 enum Scope {
     /// It is retracted.
     Nothing,
-    /// It is [unconfirmed](Retractions::is_unconfirmed), and of this stream.
+    /// It is [unconfirmed](Retractions::is_unconfirmed), and of this stream. That excludes the robot's confirmed
+    /// observations, which may stand in for another robot's.
     SameSource(StreamId),
     All,
 }
@@ -68,12 +69,17 @@ impl Scope {
         }
     }
 
-    fn contains(self, retractions: &Retractions, predecessor_stream: Option<StreamId>) -> bool {
+    fn contains(
+        self,
+        retractions: &Retractions,
+        predecessor_prefix: u64,
+        predecessor_stream: Option<StreamId>,
+    ) -> bool {
         match self {
             Self::Nothing => false,
-            Self::SameSource(stream) => {
-                predecessor_stream.is_some_and(|other| retractions.has_same_source(stream, other))
-            }
+            Self::SameSource(stream) => predecessor_stream.is_some_and(|other| {
+                retractions.has_same_source(stream, other) && retractions.is_unconfirmed(predecessor_prefix, other)
+            }),
             Self::All => true,
         }
     }
@@ -116,8 +122,9 @@ impl Successor {
     ) -> Vec<StoredCorrection> {
         let Self { id, alias, captured_at, .. } = *self;
         let scope = Scope::new(retractions, id, alias, captured_at);
-        let is_applied =
-            |prefix: &u64| streams.get(prefix).is_some_and(|stream| scope.contains(retractions, Some(*stream)));
+        let is_applied = |prefix: &u64| {
+            streams.get(prefix).is_some_and(|stream| scope.contains(retractions, *prefix, Some(*stream)))
+        };
         let prefixes = self.iter_predecessors().filter(is_applied);
         prefixes
             .map(|predecessor_prefix| StoredCorrection { predecessor_prefix, successor: Some(id), captured_at })
@@ -312,7 +319,8 @@ pub fn find_corrections_through(
         while let Some(row) = rows.next()? {
             let (successor, captured_at) = (ObservationId(row.get(0)?), row.get(3)?);
             let alias = Alias { stream: StreamId(row.get::<_, i64>(1)? as u64), sequence: row.get(2)? };
-            if Scope::new(retractions, successor, alias, captured_at).contains(retractions, predecessor_stream) {
+            let scope = Scope::new(retractions, successor, alias, captured_at);
+            if scope.contains(retractions, predecessor_prefix, predecessor_stream) {
                 corrections.push(StoredCorrection { predecessor_prefix, successor: Some(successor), captured_at });
             }
         }

@@ -73,6 +73,7 @@ fn format_notes(ranked: &RankedHeader) -> String {
     let mut notes = vec![format!("{:.5},{:.5}", ranked.header.lat, ranked.header.lon)];
     notes.extend(ranked.route_offset_m.map(|offset_m| format!("{offset_m:.0} m along the route")));
     notes.extend(ranked.passed_at.map(|time| format!("passed at {}", format_time(time))));
+    notes.extend(ranked.is_unconfirmed.then(|| "unconfirmed, from a revoked robot".into()));
     notes.extend(ranked.captured_in_future.then(|| "captured in the future".into()));
     notes.extend(ranked.superseded_by.iter().map(|id| format!("superseded by {id}")));
     notes.extend(ranked.has_unknown_corrections.then(|| "may have unknown corrections".into()));

@@ -30,6 +30,7 @@ DEFAULT_MAX_SLOPE_DEG = 10.0
 # About 1 GB of memory, with the files.
 MAX_CELL_COUNT = 64_000_000
 FETCH_THREAD_COUNT = 4
+UNCONFIRMED_CAUSE = "its robot is revoked, and the operator has not confirmed it"
 
 
 class UnverifiedError(CairnError):
@@ -146,7 +147,9 @@ def draw_tiles(cost_map: CostMap, client: Client, max_slope_deg: float, timeout_
     """The node has left out the tiles that better ones cover. Where the others overlap, the highest cost counts."""
     answer = cost_map.answer
     on_board_ids = {header.id for header in answer.observations if header.kind == TILE_KIND}
-    headers = [header for header in answer.current_observations if header.id in on_board_ids]
+    tiles = [header for header in answer.current_observations if header.id in on_board_ids]
+    cost_map.skipped_tiles |= {tile.id: UNCONFIRMED_CAUSE for tile in tiles if tile.is_unconfirmed}
+    headers = [tile for tile in tiles if not tile.is_unconfirmed]
     frame_wkt = cost_map.frame.get_crs().to_wkt()
     to_cells = ~get_cell_transform(cost_map.extent) @ Affine.rotation(-math.degrees(cost_map.frame.yaw_rad))
     with ThreadPoolExecutor(FETCH_THREAD_COUNT) as executor:

@@ -107,9 +107,11 @@ impl ChangeFinder<'_> {
             self.rank_state(&candidates, |candidate| candidate.holding, self.fleet, self.now, &scan.corrections);
         let [earlier_lists, lists] = [&earlier, &ranking].map(|ranking| find_lists(ranking, candidates.len()));
         let is_changed = |index: usize| {
-            let Item { id_prefix, captured_at, .. } = candidates[index].item;
+            let Item { id_prefix, alias, captured_at, .. } = candidates[index].item;
+            let is_unconfirmed = |fleet: &Fleet| fleet.retractions.is_unconfirmed(id_prefix, alias.stream);
             cursor.has_other_times
                 || earlier_lists[index] != lists[index]
+                || is_unconfirmed(earlier_fleet) != is_unconfirmed(self.fleet)
                 || is_in_future(captured_at, cursor.ranked_at) != is_in_future(captured_at, self.now)
                 || iter_successors(&earlier_corrections, id_prefix).ne(iter_successors(&scan.corrections, id_prefix))
         };
