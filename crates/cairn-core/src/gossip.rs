@@ -82,16 +82,11 @@ pub fn forward_record(context: &Context, links: &mut LinkTable, record: &Record,
                 link.exchange_mut().forget_announced(record.key);
             }
             link.exchange_mut().request_announcement();
-        } else if is_demand && link.peer_role() == Role::Satellite {
-            link.invalidate_plan(context.now);
         } else if is_demand && link.peer_role() == Role::Station && context.role == Role::Satellite {
             // The station can still load this satellite for the robot's present pass, which an announcement would miss.
             link.exchange_mut().record_sent(record.key, record.version);
             link.send_bulk(Message::Record(record.as_bytes().clone()).into_bytes());
         }
-    }
-    if let Some(sender) = sender.filter(|sender| is_demand && links[*sender].peer_role() == Role::Satellite) {
-        links[sender].invalidate_plan(context.now);
     }
 }
 

@@ -111,6 +111,8 @@ pub struct Inventory {
     held: AliasSet,
     /// Counts the changes to `held` since the start.
     held_generation: u64,
+    /// The part of the generation of `index` that new payloads have caused.
+    indexed_count: u64,
     /// The whole and partial payloads that eviction cannot touch.
     custody: AliasSet,
     /// The totals over the members of `items` that are in `custody`.
@@ -165,6 +167,11 @@ impl Inventory {
     /// Changes whenever [`Self::held`] does.
     pub fn held_generation(&self) -> u64 {
         self.held_generation
+    }
+
+    /// Counts the changes to the index other than new payloads.
+    pub fn count_index_revisions(&self) -> u64 {
+        self.index.generation() - self.indexed_count
     }
 
     pub fn custody(&self) -> &AliasSet {
@@ -428,6 +435,7 @@ impl Inventory {
         // A station's index still has the candidate of a payload that is repaired this soon.
         if !(self.is_archive && self.corrupt.remove(item.alias)) {
             self.index.insert(item, fleet);
+            self.indexed_count += 1;
         }
         if !self.is_archive {
             if self.custody.contains(item.alias) {

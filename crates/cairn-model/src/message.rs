@@ -44,7 +44,10 @@ impl ProtocolError {
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Container {
-    #[prost(oneof = "Message", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 21, 30, 31, 32, 33, 40, 50, 75")]
+    #[prost(
+        oneof = "Message",
+        tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 21, 30, 31, 32, 33, 34, 40, 50, 75"
+    )]
     message: Option<Message>,
 }
 
@@ -105,6 +108,9 @@ pub enum Message {
     /// To a station whose link to the sender is slow: what the sender has stored since the last such message.
     #[prost(message, tag = "33")]
     Stored(EncodedAliasSet),
+    /// Between satellites. 0.4.0 sends none.
+    #[prost(message, tag = "34")]
+    ComingPasses(ComingPasses),
 }
 
 impl Message {
@@ -138,6 +144,29 @@ pub struct ClockReading {
 
 /// A satellite promises no delivery later than this many cycles.
 pub const MAX_LEASE_CYCLES: i64 = 16;
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct ComingPasses {
+    #[prost(message, repeated, tag = "1")]
+    pub passes: Vec<ComingPass>,
+}
+
+/// A planned contact of a satellite with a robot. Its times are relative, like those of [`Hello`].
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct ComingPass {
+    #[prost(uint32, tag = "1")]
+    pub robot: u32,
+    #[prost(uint32, tag = "2")]
+    pub start_s: u32,
+    #[prost(uint32, tag = "3")]
+    pub end_s: u32,
+    /// The payload bytes that it can bring the robot.
+    #[prost(uint64, tag = "4")]
+    pub volume_bytes: u64,
+    /// Whether no earlier statement on this link has counted that volume.
+    #[prost(bool, tag = "5")]
+    pub is_new: bool,
+}
 
 /// A satellite's onward contacts. Times are relative, so that they hold whatever the two clocks say. Tag 3 is reserved.
 #[derive(Clone, Copy, PartialEq, prost::Message)]

@@ -39,7 +39,6 @@ pub fn update_index_time(services: &mut Services, role: &mut dyn RoleHandler) {
     inventory.index_mut().collapse_unused(context.role, context.now);
     match inventory.index_mut().set_time(context.now, context.fleet()) {
         TimeChange::None => {}
-        TimeChange::CandidatesRaised => services.links.iter_mut().for_each(|link| link.invalidate_plan(context.now)),
         TimeChange::SteppedBack => {
             inventory.rebuild_index(context.fleet());
             super::fleet::revalue_items(services, role);

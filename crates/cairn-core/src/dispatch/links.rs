@@ -82,8 +82,18 @@ fn refresh_pass(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeI
     if services.context.role != Role::Robot && link.budget().is_half_duplex() {
         services.actions.extend(link.apply_assigned_share(services.context.now));
     }
-    if link.scheduler().is_plan_due(services.context.now) {
+    let generation = get_plan_generation(services, peer);
+    if services.links[peer].scheduler_mut().poll_plan(services.context.now, generation) {
         plan_link(services, role, peer);
+    }
+}
+
+/// Returns a number that rises with each change of the state that the plan for `peer` reads.
+fn get_plan_generation(Services { inventory, records, links, .. }: &Services, peer: NodeId) -> u64 {
+    match links[peer].peer_role() {
+        // New payloads join its plan one by one, and its own demand replaces the plan.
+        Role::Robot => inventory.count_index_revisions(),
+        _ => inventory.index().generation() + inventory.held_generation() + records.staging_generation(),
     }
 }
 
@@ -98,9 +108,10 @@ pub fn plan_links(services: &mut Services, role: &mut dyn RoleHandler) {
 
 /// Ranks what goes to a robot, or onto a satellite for others.
 fn plan_link(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeId) {
+    let generation = get_plan_generation(services, peer);
     let Services { context, inventory, links, deliveries, .. } = services;
     let link = &mut links[peer];
-    let eligible_at = link.scheduler_mut().start_plan(context.now);
+    let eligible_at = link.scheduler_mut().start_plan(context.now, generation);
     if link.peer_role() == Role::Robot {
         let plan = deliveries.build_plan(context, inventory.index(), link);
         link.scheduler_mut().submit(plan, context.now, eligible_at);

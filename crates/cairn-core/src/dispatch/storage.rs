@@ -53,9 +53,6 @@ pub fn handle_stored(services: &mut Services, role: &mut dyn RoleHandler, stored
     }
     if is_new {
         let holder = if context.role == Role::Station { stored.get_whole_sender() } else { *sender };
-        for link in links.select_mut(|peer, role| role == Role::Satellite && Some(peer) != holder) {
-            link.invalidate_plan(context.now);
-        }
         services.named_payloads.submit_item(context, links, item);
         services.deliveries.add_arrival(item, holder, context.now);
         headers::add_payload(services, stored);

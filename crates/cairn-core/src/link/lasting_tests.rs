@@ -5,10 +5,13 @@ use std::sync::Arc;
 use cairn_model::alias::AliasSet;
 use cairn_model::fleet::{Member, NodeId, Role};
 use cairn_model::item::{CHUNK_BYTES, Item};
-use cairn_model::message::{Hello, Inventory, Message, Offer, OfferEntry, OfferStatus, RelayNeed};
+use cairn_model::message::{
+    ComingPass, ComingPasses, Hello, Inventory, Message, Offer, OfferEntry, OfferStatus, RelayNeed,
+};
 use cairn_model::observation::Metadata;
+use cairn_model::plan::{Contact, ContactPlan};
 use cairn_model::record::RecordKind;
-use cairn_model::record_body::RelayRequest;
+use cairn_model::record_body::{Demand, RelayRequest};
 use cairn_model::storage::StorageClass;
 use cairn_model::transfer::TransferClass;
 
@@ -272,4 +275,54 @@ fn carrier_uploads_a_handover_on_a_link_that_was_already_open() {
     carrier.pass_message(ROBOT, Message::Offer(create_offer(1)));
     carrier.store_range(1, 0..SIZE_BYTES, StorageClass::Cache, Some(ROBOT));
     assert_eq!([cached, receive_transfers(&mut carrier, SATELLITE, 2)], [[0], [1]]);
+}
+
+/// Returns a satellite with a crosslink to a second one, and that one's index.
+fn create_crosslinked_satellite() -> (Harness, NodeId) {
+    let (mut satellite, peer) = (Harness::new(SATELLITE), NodeId(5));
+    let member = Member { name: "satellite-1".into(), role: Role::Satellite, is_revoked: false };
+    Arc::make_mut(&mut satellite.config.fleet).nodes.push(member);
+    satellite.restart_node();
+    satellite.open_link(peer);
+    satellite.pass_message(peer, Message::Inventory(Inventory { is_last: true, ..Inventory::default() }));
+    (satellite, peer)
+}
+
+#[test]
+fn cached_copy_crosses_a_crosslink_only_for_a_coming_pass_or_a_relay_target() {
+    for (has_pass, has_target, expected) in [(false, false, vec![]), (true, false, vec![0]), (false, true, vec![0])] {
+        let (mut satellite, peer) = create_crosslinked_satellite();
+        let demand = Demand { issued_at: satellite.now, ..store_demanded_items(&mut satellite, 1) };
+        satellite.pass_record(peer, &sign_record(RecordKind::DEMAND, 0, SECOND_ROBOT, satellite.now as u64, &demand));
+        let pass =
+            ComingPass { robot: SECOND_ROBOT.0.into(), start_s: 600, end_s: 900, volume_bytes: 1 << 26, is_new: true };
+        let passes = Vec::from_iter(has_pass.then_some(pass));
+        satellite.pass_message(peer, Message::ComingPasses(ComingPasses { passes }));
+        if has_target {
+            pass_relay_request(&mut satellite, peer);
+        }
+        assert_eq!(receive_transfers(&mut satellite, peer, 15), expected, "{has_pass} {has_target}");
+    }
+}
+
+#[test]
+fn custody_crosses_a_lasting_crosslink_only_while_the_peer_reaches_a_station_first() {
+    let (mut satellite, peer) = create_crosslinked_satellite();
+    let pass = Contact {
+        start_at: START + 1_000_000,
+        end_at: START + 1_300_000,
+        node_a: SATELLITE,
+        node_b: STATION,
+        rate_ab_bps: 1_000_000,
+        rate_ba_bps: 1_000_000,
+        is_half_duplex: false,
+        delay_ms: 8.0,
+        loss: 0.0,
+    };
+    satellite.pass_event(Event::PlanChanged { plan: Arc::new(ContactPlan::new(vec![pass])) });
+    for (sequence, delay_s, expected) in [(0, 100, vec![0]), (1, 5000, vec![]), (2, 100, vec![1, 2])] {
+        satellite.pass_message(peer, Message::Hello(Hello { station_delay_s: Some(delay_s), ..Hello::default() }));
+        satellite.store_in_custody(sequence);
+        assert_eq!(receive_transfers(&mut satellite, peer, 10), expected, "station_delay_s {delay_s}");
+    }
 }

@@ -1,4 +1,6 @@
 //! When the deliveries of a link are ranked again.
+//!
+//! A plan is outdated once the generation of the state that it read has changed, whatever event has changed it.
 
 use cairn_model::Timestamp;
 
@@ -12,6 +14,8 @@ pub const BUSY_PERIOD_MS: i64 = 240_000;
 #[derive(Default)]
 pub struct PlanTimer {
     planned_at: Option<Timestamp>,
+    /// That of the plan's inputs when it was made.
+    generation: u64,
     /// When an input of the plan first changed.
     outdated_at: Option<Timestamp>,
     /// How long the present plan stays while the link is busy.
@@ -27,6 +31,12 @@ impl PlanTimer {
         self.outdated_at.get_or_insert(now);
     }
 
+    pub fn compare_generation(&mut self, now: Timestamp, generation: u64) {
+        if generation != self.generation {
+            self.invalidate_plan(now);
+        }
+    }
+
     pub fn set_busy_period(&mut self, period_ms: i64) {
         self.busy_period_ms = period_ms;
     }
@@ -38,7 +48,8 @@ impl PlanTimer {
     }
 
     /// Returns [`crate::driver::Transfer::eligible_at`] for the transfers of the plan that starts `now`.
-    pub fn start_plan(&mut self, now: Timestamp) -> Option<Timestamp> {
+    pub fn start_plan(&mut self, now: Timestamp, generation: u64) -> Option<Timestamp> {
+        self.generation = generation;
         let outdated_at = self.outdated_at.take().unwrap_or(now);
         self.busy_period_ms = BUSY_PERIOD_MS;
         self.planned_at.replace(now).map(|_| outdated_at)

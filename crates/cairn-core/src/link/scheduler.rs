@@ -235,16 +235,18 @@ impl LinkScheduler {
         self.plan_timer.set_busy_period(period_ms);
     }
 
-    pub fn is_plan_due(&self, now: Timestamp) -> bool {
+    /// `generation` is that of the state which a plan would now read.
+    pub fn poll_plan(&mut self, now: Timestamp, generation: u64) -> bool {
+        self.plan_timer.compare_generation(now, generation);
         self.plan_timer.is_due(now, self.is_idle())
     }
 
     /// Withdraws the unoffered deliveries of the last plan. Returns [`Transfer::eligible_at`] for those of the next.
-    pub fn start_plan(&mut self, now: Timestamp) -> Option<Timestamp> {
+    pub fn start_plan(&mut self, now: Timestamp, generation: u64) -> Option<Timestamp> {
         // The remaining ranges of a split item stay, because the new plan counts the item as sent.
         self.withdraw(now, |transfer| transfer.priority.class == TransferClass::Delivery && transfer.is_whole());
         self.unplanned_bytes = 1 + (FULL_PLAN_SHARE * self.budget.get_planning_bytes(now) as f64) as u64;
-        self.plan_timer.start_plan(now)
+        self.plan_timer.start_plan(now, generation)
     }
 
     pub fn record_held(&mut self, alias: Alias) {

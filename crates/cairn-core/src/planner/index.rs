@@ -95,8 +95,6 @@ pub struct TileVersion(usize, Alias);
 /// The result of [`TileIndex::set_time`].
 pub enum TimeChange {
     None,
-    /// Items that were dated in the future now rank by their capture times.
-    CandidatesRaised,
     /// Items that are now in the future may have displaced others, so the caller must rebuild the index.
     SteppedBack,
 }
@@ -105,6 +103,8 @@ pub enum TimeChange {
 pub struct TileIndex {
     tiles: FxHashMap<Tile, TileCandidates>,
     candidate_count: usize,
+    /// Counts the insertions and the calls that remove.
+    generation: u64,
     /// Set by the first insertion.
     scoring: Option<StoredScoring>,
     collapse_timer: Timer,
@@ -129,7 +129,12 @@ impl TileIndex {
 
     /// Removes all candidates, and keeps the time and the superseded aliases.
     pub fn clear(&mut self) {
-        *self = Self { now: self.now, superseded: std::mem::take(&mut self.superseded), ..Self::default() };
+        let superseded = std::mem::take(&mut self.superseded);
+        *self = Self { now: self.now, superseded, generation: self.generation + 1, ..Self::default() };
+    }
+
+    pub fn generation(&self) -> u64 {
+        self.generation
     }
 
     /// Excludes `superseded` from later insertions.
@@ -148,12 +153,11 @@ impl TileIndex {
         {
             due.push(entry.remove());
         }
-        if due.is_empty() {
-            return TimeChange::None;
+        if !due.is_empty() {
+            self.remove(&due);
+            due.iter().for_each(|item| self.insert(item, fleet));
         }
-        self.remove(&due);
-        due.iter().for_each(|item| self.insert(item, fleet));
-        TimeChange::CandidatesRaised
+        TimeChange::None
     }
 
     /// Frees most of the memory of the lists that a node of `role` has not read for a while.
@@ -203,6 +207,7 @@ impl TileIndex {
     }
 
     pub fn insert(&mut self, item: &Arc<Item>, fleet: &Fleet) {
+        self.generation += 1;
         let future_as_of = self.now.filter(|now| is_in_future(item.captured_at, *now));
         if future_as_of.is_some() {
             self.future_items.insert((item.captured_at, item.alias), item.clone());
@@ -251,6 +256,7 @@ impl TileIndex {
     }
 
     pub fn remove(&mut self, items: &[Arc<Item>]) {
+        self.generation += u64::from(!items.is_empty());
         let aliases: AliasSet = items.iter().map(|item| item.alias).collect();
         for item in items {
             self.future_items.remove(&(item.captured_at, item.alias));
@@ -266,6 +272,7 @@ impl TileIndex {
     }
 
     pub fn retain(&mut self, mut is_retained: impl FnMut(&Candidate) -> bool) {
+        self.generation += 1;
         self.tiles.retain(|tile, entry| {
             self.candidate_count -= entry.retain(*tile, get_scoring(&self.scoring), &mut is_retained);
             entry.candidates.len() > 0

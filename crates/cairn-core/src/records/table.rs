@@ -30,6 +30,9 @@ const MAX_UNHELD_OWN_STREAM_COUNT: usize = 64;
 /// Bounds the conflicting incarnations records of one station.
 const MAX_CONFLICT_COUNT: usize = 8;
 
+/// New receipts and bookings only shorten a load, and each plan of a relaying link publishes a booking.
+const STAGING_KINDS: [RecordKind; 3] = [RecordKind::DEMAND, RecordKind::RELAY_REQUEST, RecordKind::INCARNATIONS];
+
 enum DecodedBody {
     Demand(Demand),
     Activity(Activity),
@@ -83,6 +86,8 @@ pub struct RecordTable {
     generation: u64,
     /// Counts those of them that can change what a robot is told.
     robot_generation: u64,
+    /// Counts those of them that can change what is loaded onto a satellite.
+    staging_generation: u64,
 }
 
 /// Returns the subjects of the receipts, leases and activity that concern `robot`.
@@ -176,6 +181,10 @@ impl RecordTable {
         }
     }
 
+    pub fn staging_generation(&self) -> u64 {
+        self.staging_generation
+    }
+
     /// Returns the records in no particular order.
     pub fn iter(&self) -> impl Iterator<Item = &ReceivedRecord> {
         self.records.values().chain(&self.conflicts)
@@ -218,6 +227,7 @@ impl RecordTable {
     /// Inserts a version that peers should learn of.
     pub fn insert_record(&mut self, context: &Context, record: Record, sender_role: Option<Role>) {
         self.generation += 1;
+        self.staging_generation += u64::from(STAGING_KINDS.contains(&record.key.kind));
         self.robot_generation += u64::from(match RecordSpec::for_kind(record.key.kind).robot_relevance {
             RobotRelevance::Always => true,
             RobotRelevance::IfPostdated => spec::is_postdated(context, &record),

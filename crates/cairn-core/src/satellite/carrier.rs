@@ -1,7 +1,7 @@
 //! A satellite's part in archiving: carrying uploads to the stations, and renewing its leases meanwhile.
 
 use std::cell::LazyCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cairn_model::Timestamp;
@@ -15,11 +15,12 @@ use prost::Message as _;
 use crate::contacts::iter_coming_contacts;
 use crate::context::Context;
 use crate::forwarding::{create_archive_candidate, list_partials};
-use crate::inventory::Inventory;
+use crate::inventory::{Inventory, Partial};
 use crate::link::candidate::TransferCandidate;
 use crate::link::connection::Link;
 use crate::link::table::LinkTable;
 use crate::relay_order::create_relay_candidate;
+use crate::timer::{Timer, has_elapsed};
 
 /// A station answers each part at once, so it need not wait for a long inventory.
 const INVENTORY_PART_BYTES: usize = 8192;
@@ -29,12 +30,30 @@ const BACKLOG_AIR_TIME_SHARE: f64 = 0.9;
 const MIN_DELIVERY_BATCH_COUNT: u64 = 128;
 /// Each write lists the whole custody, so a pass with a long backlog has larger batches, and about this many writes.
 const MAX_DELIVERY_WRITE_COUNT: u64 = 64;
+/// A link compares its queue with the custody this often, well within the 20 s of promise 4.
+const REFRESH_PERIOD_MS: i64 = 2000;
+/// Ranges wait this long for the rest of their payload, while that may still come.
+const RANGE_FORWARDING_DELAY_MS: i64 = 10_000;
 
 /// The last inventory sent on one link.
 struct SentInventory {
     sent_at: Timestamp,
     /// What was queued at the first of the many answers to it, and what they have added.
     queued: Option<AliasSet>,
+}
+
+/// An open link to a station, or to a satellite that reaches one no later than this one does.
+struct Route {
+    /// By partial payload: how many of its chunks the link has queued.
+    chunk_counts: BTreeMap<Alias, u64>,
+    refresh_timer: Timer,
+}
+
+impl Route {
+    fn record_ranges(&mut self, inventory: &Inventory, ranges: &[TransferCandidate]) {
+        let aliases = ranges.iter().map(|range| range.item.alias);
+        self.chunk_counts.extend(aliases.map(|alias| (alias, inventory.partials()[&alias].chunks.len())));
+    }
 }
 
 #[derive(Default)]
@@ -49,8 +68,7 @@ pub struct Carrier {
     /// The start of the previous contact with a station, and `undelivered` then.
     previous_backlog: Option<(Timestamp, AliasSet)>,
     inventories: BTreeMap<NodeId, SentInventory>,
-    /// The linked satellites that reach a station no later than this one does.
-    earlier_satellites: BTreeSet<NodeId>,
+    routes: BTreeMap<NodeId, Route>,
 }
 
 /// Returns the onward contacts that a satellite states to robots and other satellites.
@@ -119,7 +137,7 @@ impl Carrier {
 
     pub fn remove_link(&mut self, peer: NodeId) {
         self.inventories.remove(&peer);
-        self.earlier_satellites.remove(&peer);
+        self.routes.remove(&peer);
     }
 
     /// Queues the backlog on a new link to a station, without waiting for any summary. Returns, by robot, the custody
@@ -130,7 +148,7 @@ impl Carrier {
         inventory: &Inventory,
         link: &mut Link,
     ) -> BTreeMap<NodeId, AliasSet> {
-        self.enqueue_backlog(context, inventory, link);
+        self.add_route(context, inventory, link);
         self.backlog_count = self.undelivered.len();
         let overdue = match self.previous_backlog.replace((context.now, self.undelivered.clone())) {
             Some((time, backlog)) if context.is_within_cycles(time, 2) => backlog.intersection(&self.undelivered),
@@ -146,42 +164,74 @@ impl Carrier {
     }
 
     /// Queues the backlog on `link`, which leads to a satellite, if its hello says that it reaches a station no later.
+    /// Withdraws what has since reached a station, and all of it once this satellite is the earlier one.
     pub fn compare_hello(&mut self, context: &Context, inventory: &Inventory, link: &mut Link) {
         let get_delay_s = |hello: Hello| hello.station_delay_s.unwrap_or(u32::MAX);
-        if get_delay_s(link.peer_state().hello) <= get_delay_s(build_hello(context, false))
-            && self.earlier_satellites.insert(link.peer())
-        {
-            self.enqueue_backlog(context, inventory, link);
+        let is_earlier = get_delay_s(link.peer_state().hello) <= get_delay_s(build_hello(context, false));
+        if !is_earlier {
+            self.routes.remove(&link.peer());
+        } else if !self.routes.contains_key(&link.peer()) {
+            self.add_route(context, inventory, link);
         }
+        link.scheduler_mut().withdraw(context.now, |transfer| {
+            let is_forwarded = matches!(transfer.priority.class, TransferClass::Archive | TransferClass::Replication);
+            is_forwarded && transfer.is_whole() && !(is_earlier && self.undelivered.contains(transfer.item.alias))
+        });
     }
 
-    /// Queues the ranges of payloads that no sender has completed, if the open `link` leads to a station.
-    pub fn enqueue_partials(&self, context: &Context, inventory: &Inventory, link: &mut Link) {
-        if link.peer_role() == Role::Station || self.earlier_satellites.contains(&link.peer()) {
-            let mut partials = list_partials(context, inventory, link, TransferClass::Archive);
-            // Ranges outside custody would be offered again whenever another link closes.
-            partials.retain(|partial| partial.priority.class == TransferClass::Archive);
-            link.scheduler_mut().submit(partials, context.now, Some(context.now));
+    /// Queues the custody that the link to `peer` has neither queued nor carried, whatever has caused that, if it leads to
+    /// a station.
+    pub fn refresh_link(&mut self, context: &Context, inventory: &Inventory, links: &mut LinkTable, peer: NodeId) {
+        let Some(route) = self.routes.get_mut(&peer) else { return };
+        let link = &links[peer];
+        if !route.refresh_timer.poll(context.now, REFRESH_PERIOD_MS) {
+            return;
         }
+        let has_new_ranges = |partial: &Partial| {
+            let alias = partial.item.alias;
+            let may_grow = || links.get(alias.stream.source()).is_some() || inventory.get_reservation(alias).is_some();
+            inventory.custody().contains(alias)
+                && route.chunk_counts.get(&alias) != Some(&partial.chunks.len())
+                && (has_elapsed(context.now, partial.written_at, RANGE_FORWARDING_DELAY_MS) || !may_grow())
+        };
+        let mut candidates = Vec::new();
+        if inventory.partials().values().any(has_new_ranges) {
+            candidates = list_partials(context, inventory, link, TransferClass::Archive);
+            candidates.retain(|candidate| has_new_ranges(&inventory.partials()[&candidate.item.alias]));
+            route.record_ranges(inventory, &candidates);
+        }
+        if link.queue().get_waiting_class_bytes(TransferClass::Archive) == 0 {
+            let mut unsent = self.undelivered.intersection(inventory.custody()).difference(link.holdings());
+            if !unsent.is_empty() {
+                unsent.remove_all(&link.queue().collect_aliases());
+            }
+            // The peer would grant a range that is in flight to the same sender again.
+            if let Some(alias) = link.queue().last_started().filter(|_| link.budget().drained_at() > context.now) {
+                unsent.remove(alias);
+            }
+            candidates.extend(self.list_candidates(context, inventory, &unsent));
+        }
+        links[peer].scheduler_mut().submit(candidates, context.now, Some(context.now));
     }
 
-    /// Queues the undelivered members of `aliases` again for a satellite that could not store them.
-    pub fn repeat_backlog(&self, context: &Context, inventory: &Inventory, link: &mut Link, aliases: &AliasSet) {
-        if self.earlier_satellites.contains(&link.peer()) {
-            let candidates = self.list_candidates(context, inventory, &self.undelivered.intersection(aliases));
-            link.scheduler_mut().submit(candidates, context.now, Some(context.now));
-        }
-    }
-
-    fn enqueue_backlog(&self, context: &Context, inventory: &Inventory, link: &mut Link) {
-        let mut candidates = self.list_candidates(context, inventory, &self.undelivered);
-        candidates.extend(list_partials(context, inventory, link, TransferClass::Archive));
-        link.scheduler_mut().submit(candidates, context.now, None);
+    /// Makes `link` one that leads to a station, and queues the backlog on it.
+    fn add_route(&mut self, context: &Context, inventory: &Inventory, link: &mut Link) {
+        let mut route = Route { chunk_counts: BTreeMap::new(), refresh_timer: Timer::default() };
+        let mut candidates = list_partials(context, inventory, link, TransferClass::Archive);
+        route.record_ranges(inventory, &candidates);
+        self.routes.insert(link.peer(), route);
+        candidates.extend(self.list_candidates(context, inventory, &self.undelivered.difference(link.holdings())));
+        let eligible_at = link.scheduler().has_plan().then_some(context.now);
+        link.scheduler_mut().submit(candidates, context.now, eligible_at);
     }
 
     /// Lists everything held, in parts that payloads can overtake.
     pub fn send_inventory(&mut self, now: Timestamp, inventory: &Inventory, link: &mut Link) {
         self.inventories.insert(link.peer(), SentInventory { sent_at: now, queued: None });
+        if let Some(route) = self.routes.get_mut(&link.peer()).filter(|_| now != link.opened_at()) {
+            // The peer may have lost ranges, which no inventory lists.
+            route.chunk_counts.clear();
+        }
         let mut custody_streams = inventory.custody().iter_streams().map(|(stream, _)| stream.0).collect();
         let mut delivered = Some(self.collect_delivered(inventory))
             .filter(|delivered| link.peer_role() == Role::Station && !delivered.is_empty());
@@ -231,7 +281,7 @@ impl Carrier {
         let is_undelivered = self.undelivered.contains(item.alias);
         let leads_to_station = |peer, role| match role {
             Role::Robot => false,
-            Role::Satellite => is_undelivered && self.earlier_satellites.contains(&peer),
+            Role::Satellite => is_undelivered && self.routes.contains_key(&peer),
             Role::Station => true,
         };
         for link in links.select_mut(|peer, role| leads_to_station(peer, role) && Some(peer) != excluded_peer) {

@@ -191,11 +191,11 @@ impl Backbone {
         self.links.get(&peer).is_some_and(|link| link.is_ample)
     }
 
-    /// Returns, once for each time, the slow links whose queue is running out. They have not queued the replicas that
-    /// arrived since their last comparison, and would idle or seem to recover before the next.
+    /// Returns, once for each time, the links that are behind and whose queue is running out. They have not queued the
+    /// replicas that arrived since their last comparison, and would idle or seem to recover before the next.
     pub fn poll_draining(&mut self) -> impl Iterator<Item = NodeId> {
         self.links.iter_mut().filter_map(|(peer, link)| {
-            let is_draining = link.is_slow && link.backlog_cycles < DRAINING_BACKLOG_CYCLES;
+            let is_draining = (link.is_slow || link.is_repairing) && link.backlog_cycles < DRAINING_BACKLOG_CYCLES;
             (is_draining && std::mem::take(&mut link.was_full)).then_some(*peer)
         })
     }

@@ -608,7 +608,6 @@ impl RoleHandler for Station {
                         items,
                         |alias| self.archive.is_readable(alias),
                     );
-                    services.links.iter_mut().for_each(|link| link.invalidate_plan(services.context.now));
                 }
                 Some(LoadPurpose::Named) => {
                     let Services { context, links, named_payloads, .. } = services;
@@ -641,7 +640,6 @@ impl RoleHandler for Station {
         if self.archive.set_unreadable(&services.create_archive_view(), unreadable) {
             services.inventory.rebuild_index(services.context.fleet());
             self.handle_fleet_change(services, true);
-            services.links.iter_mut().for_each(|link| link.invalidate_plan(services.context.now));
         }
         self.apply_archive_changes(services);
     }
