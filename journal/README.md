@@ -14,6 +14,7 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [The cost of a transfer](transfer-cost.md)
 - [Header, envelope and frame](observation-formats.md)
 - [The time of a CI run](test-time.md)
+- [Debian packages, and a release that fails if it is incomplete](packages.md)
 
 ## Custody and clocks
 
@@ -55,6 +56,8 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [One process publishes the ROS mask, under a lease](ros-mask-server.md)
 - [What stays open when the ROS bridge's check fails](ros-retreat.md)
 - [The georeference of stored ROS messages](ros-georeference.md)
+- [The ROS terrain grid takes its validity from the keepout mask](ros-terrain-grid.md)
+- [Turning sensor files into observations](ingest.md)
 - [Payloads that add no value, and the area that a robot is in](payload-requests.md)
 - [Decisions in the HTTP API](http-api.md)
 - [Close the connection that uses its share least](slow-clients.md)

@@ -180,6 +180,27 @@ def test_repeats_add_nothing_and_a_changed_sidecar_corrects(fleet, files):
         assert len(list_headers(client)) == len(headers)
 
 
+def test_a_sidecar_withdraws_wrong_tiles_but_never_a_hazard(fleet, files):
+    def list_current():
+        return sorted((it.kind, it.lat) for it in client.query_area(geometry=GROUND).current_observations)
+
+    write_raster(files / "ndvi.tif", np.zeros((20, 20)))
+    (files / "hole.txt").write_text("hole")
+    write_sidecar(files / "hole.txt", kind="thaw_hole", lat=68.5, lon=-150)
+    fleet.create()
+    with fleet.start_node("rover") as client:
+        fleet.run_ingest(*TIME_OPTION)
+        assert [kind for kind, _ in list_current()] == ["elevation_raster", "terrain_tile", "thaw_hole"]
+        write_sidecar(files / "ndvi.tif", is_elevation=False)
+        write_sidecar(files / "hole.txt", kind="thaw_hole", lat=68.6, lon=-150)
+        fleet.run_ingest(*TIME_OPTION)
+        expected = [("orthophoto", pytest.approx(68.5, abs=0.02)), ("thaw_hole", 68.5), ("thaw_hole", 68.6)]
+        assert list_current() == expected
+        (files / "ndvi.tif.json").unlink()
+        assert "2 of them already" in fleet.run_ingest(*TIME_OPTION)
+        assert list_current() == expected
+
+
 def test_missing_kind_gets_advice_that_works(fleet, files, tmp_path):
     write_photo(files / "a.jpg")
     (kinds_path := tmp_path / "kinds.toml").write_text("[kinds.thaw_hole]\nweight = 8\nhalf_life_s = 9\n")
@@ -219,7 +240,7 @@ def test_full_node_and_restarts_lose_and_repeat_nothing(fleet, files):
     write_recording(files / "drive.mcap", {"/fix": track}, data_bytes=250_000)
     fleet.create(storage_bytes=12 * 10**6)
     with fleet.start_node("rover") as robot:
-        assert "no space for more" in fleet.run_ingest("--timeout-s", "0", status=1)
+        assert "no space for it" in fleet.run_ingest("--timeout-s", "0", status=1)
         assert robot.get_status().backlog.count > 0
         robot.put_observation(bytes(10**6), kind="thaw_hole", lat=68.5, lon=-150, captured_at=CAPTURED_AT)
         with fleet.start_node("s1") as station, fleet.start_node("s2"):

@@ -12,6 +12,7 @@ import rasterio
 import shapely
 from cairn_client.ingest.errors import IngestError
 from cairn_client.ingest.formats import read_content
+from cairn_client.ingest.ground import enclose_track
 from cairn_client.ingest.sidecar import Fields, Hints, read_sidecar
 from cairn_client.ingest.times import GPS_EPOCH, convert_gps_time
 from cairn_client.terrain.tile import SLOPE_BAND, decode_band
@@ -220,13 +221,28 @@ def test_only_elevation_gives_tiles(tmp_path):
     with rasterio.open(write_raster(tmp_path / "ndvi.tif", np.ones((64, 64))), "r+") as dataset:
         dataset.descriptions = ["NDVI"]
     for name in ("rgb.tif", "ndvi.tif"):
-        content = read_file(tmp_path / name, **TIME)
+        content = read_file(tmp_path / name, is_elevation=True, **TIME)
         assert (content.default_kind, content.tiles) == ("orthophoto", None)
         with (
             rasterio.open(io.BytesIO(next(content.whole.split()).encode(0))) as part,
             rasterio.open(tmp_path / name) as it,
         ):
             assert (part.colorinterp, part.descriptions) == (it.colorinterp, it.descriptions)
+
+
+def test_one_unsigned_band_is_ambiguous(tmp_path):
+    with rasterio.open(path := tmp_path / "a.tif", "w", "GTiff", 8, 8, 1, UTM_6N, ORIGIN, "uint16") as dataset:
+        dataset.write(np.full((1, 8, 8), 300, np.uint16))
+    with pytest.raises(IngestError, match=r"uint16 may be elevation or an image.*--is-elevation"):
+        read_file(path, **TIME)
+    kinds = [read_file(path, is_elevation=value, **TIME).default_kind for value in (True, False)]
+    assert kinds == ["elevation_raster", "orthophoto"]
+
+
+def test_footprint_of_a_noisy_track_has_every_fix():
+    noise = np.random.default_rng(1).normal(0, 2e-5, (9000, 2))
+    fixes = noise + np.column_stack([-150 + np.sin(np.arange(9000) / 300) / 200, 68 + np.arange(9000) / 111_000])
+    assert shapely.contains_xy(shape(enclose_track(fixes, 0).footprint), *fixes.T).all()
 
 
 def test_undeclared_missing_heights_are_unknown_and_not_flat(tmp_path):

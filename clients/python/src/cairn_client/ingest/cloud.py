@@ -197,5 +197,5 @@ def read_cloud(hints: Hints) -> Content:
     whole = replace(part.build_piece(), media_type=media_type, encode=lambda limit: read_file(hints.path, limit))
     tiles = part.iter_tiles(hints.choose_metres_per_unit(crs, file_unit_m))
     return Content(
-        CLOUD_KIND, whole, {**describe_crs(crs, file_crs)}, None if hints.stated.is_elevation is False else tiles
+        CLOUD_KIND, whole, {**describe_crs(crs, file_crs)}, None if hints.sidecar.is_elevation is False else tiles
     )

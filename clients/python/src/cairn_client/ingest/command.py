@@ -24,7 +24,8 @@ from ..errors import ApiError, CairnError
 from ..models import Status
 from .errors import IngestError, PostponedError
 from .files import Version, check_finished, check_unchanged, iter_files, read_version
-from .formats import read_content
+from .formats import READERS, read_content
+from .kinds import DEFAULT_KINDS
 from .ledger import FileKey, Ledger
 from .sidecar import METRES_PER_UNIT, Fields, Hints, describe_validation_error, read_sidecar
 from .uploader import Destination, FileUpload, NodeFullError, encode_json
@@ -57,7 +58,7 @@ class FileState:
     tried_at_s: float = 0
 
     def is_due(self, status: Status) -> bool:
-        if isinstance(self.error, NodeFullError) and status.backlog.bytes < self.error.backlog_bytes:
+        if isinstance(self.error, NodeFullError) and status.backlog.bytes <= self.error.max_backlog_bytes:
             return True
         if self.error is None or type(self.error) is PostponedError:
             return not self.is_stored
@@ -92,7 +93,10 @@ class Ingester:
         self.listing_errors = set(map(str, errors))
         due_paths = [path for path, state in self.states.items() if state.is_due(status)]
         for number, path in enumerate(due_paths, 1):
-            self._try_file(path, self.states[path], f"[{number}/{len(due_paths)}] {path}")
+            state = self.states[path]
+            # An earlier file may have taken the space.
+            if not isinstance(state.error, NodeFullError) or state.is_due(self._destination.client.get_status()):
+                self._try_file(path, state, f"[{number}/{len(due_paths)}] {path}")
         return listing_s
 
     def is_waiting(self) -> bool:
@@ -120,8 +124,10 @@ class Ingester:
             is_explained = isinstance(error, IngestError | PostponedError | ApiError | ValueError)
             cause = str(error) if is_explained else f"cannot read it: {error.__cause__ or error!r}"
             # The traceback would keep the file's spool and buffers.
-            state.error = NodeFullError(error.backlog_bytes) if isinstance(error, NodeFullError) else None
-            state.error = state.error or (PostponedError if isinstance(error, PostponedError) else IngestError)(cause)
+            if isinstance(error, NodeFullError):
+                state.error = NodeFullError(error.max_backlog_bytes)
+            else:
+                state.error = PostponedError(cause) if isinstance(error, PostponedError) else IngestError(cause)
             if isinstance(state.error, IngestError) and cause != str(previous_error):
                 print_message(f"error: {path}: {cause}")
             elif isinstance(error, NodeFullError) and not isinstance(previous_error, NodeFullError):
@@ -134,11 +140,13 @@ class Ingester:
         check_finished(path, version, time.monotonic() - state.seen_at_s, options.settling_time_s)
         check_unchanged(path, version)
         sidecar = read_sidecar(path)
-        settings = encode_json(
-            [sidecar.model_dump(mode="json", exclude_none=True), sidecar.kind or options.fields.kind]
-        )
-        file = FileKey(ledger.compute_content_hash(path, version), blake3(settings).hexdigest(), os.fsencode(path.name))
-        if ledger.has_file(file):
+        # Options only fill gaps, so other options make no other file. But they may locate a second hazard.
+        kind = sidecar.kind or options.fields.kind or ""
+        settings = [sidecar] if kind in ("", *DEFAULT_KINDS) else [sidecar, options.fields]
+        settings_hash = blake3(encode_json([it.model_dump(mode="json", exclude_none=True) for it in settings]))
+        file = FileKey(ledger.compute_content_hash(path, version), settings_hash.hexdigest(), bytes(path.resolve()))
+        # A file whose sidecar has been deleted, or not copied with it, is a repeat too.
+        if ledger.has_completed(file, kind) or (not kind and not sidecar.model_fields_set and ledger.has_content(file)):
             self.repeat_count += 1
             return
 
@@ -149,12 +157,10 @@ class Ingester:
                 print_message(f"{label}: {counts}, {upload.size_bytes / 1e6:.2f} MB{'' if is_last else ' so far'}")
                 self._shown_at_s = self.progressed_at_s
 
-        revision, self._shown_at_s = ledger.revision, time.monotonic()
+        self._shown_at_s = time.monotonic()
         hints = Hints(path, sidecar, options.fields, self._destination.client.get_status().time)
         upload = FileUpload(self._destination, hints, version, file, read_content(hints), show_progress)
         upload.put_content()
-        if revision == ledger.revision:
-            ledger.add_file(file)
         show_progress(upload, is_last=True)
 
 
@@ -198,6 +204,7 @@ def ingest_once(options: argparse.Namespace, client: Client) -> bool:
     """Return whether every file is stored."""
     ingester = Ingester(options, client, client.get_status())
     ingester.run_pass()
+    ingester.progressed_at_s = time.monotonic()
     while ingester.is_waiting() and time.monotonic() - ingester.progressed_at_s < options.timeout_s:
         time.sleep(POLL_PERIOD_S / 4)
         ingester.run_pass()
@@ -206,6 +213,8 @@ def ingest_once(options: argparse.Namespace, client: Client) -> bool:
             print_message(f"error: {path}: {state.error}. Run the command again later, or pass --watch")
     file_count, stored_count = len(ingester.states), sum(state.is_stored for state in ingester.states.values())
     print_message(f"{stored_count} of {file_count} files are stored, {ingester.repeat_count} of them already before.")
+    if not file_count:
+        print_message(f"warning: no file ends in {' '.join(READERS)}, or has a sidecar FILE.json")
     return stored_count == file_count and not ingester.listing_errors
 
 

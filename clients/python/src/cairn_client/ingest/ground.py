@@ -26,6 +26,8 @@ MAX_SPAN_M = 19_000
 MASK_SIDE_COUNT = 128
 MIN_TRACK_RADIUS_M = 2.0
 TRACK_TOLERANCE_M = 0.5
+# A noisy track is simplified further, and widened by as much.
+MAX_CORNER_COUNT = 200
 
 
 @dataclass(frozen=True)
@@ -77,10 +79,14 @@ def enclose_track(positions: NDArray[np.float64], radius_m: float) -> Ground | N
     if not np.ptp(points, axis=0).max() <= MAX_SPAN_M:
         return None
     line = shapely.LineString(np.vstack([points, points[-1]]))
-    corners = shapely.get_coordinates(line.simplify(TRACK_TOLERANCE_M, preserve_topology=False))
+    tolerance_m = TRACK_TOLERANCE_M
+    while (
+        len(corners := shapely.get_coordinates(line.simplify(tolerance_m, preserve_topology=False))) > MAX_CORNER_COUNT
+    ):
+        tolerance_m *= 1.5
     # The buffer of a whole line can lose parts where that crosses itself.
     edges = shapely.linestrings(np.stack([corners[:-1], corners[1:]], axis=1)) if len(corners) else shapely.Point(0, 0)
-    distance_m = max(radius_m, MIN_TRACK_RADIUS_M) + TRACK_TOLERANCE_M
+    distance_m = max(radius_m, MIN_TRACK_RADIUS_M) + tolerance_m
     return enclose_geometry(shapely.union_all(shapely.buffer(edges, distance_m, cap_style="square")), frame)
 
 

@@ -25,7 +25,7 @@ from .errors import IngestError
 from .ground import MASK_SIDE_COUNT, Ground, enclose_mask
 from .kinds import ELEVATION_KIND, ORTHOPHOTO_KIND
 from .piece import Content, Piece, build_indivisible_piece, read_file
-from .sidecar import METRES_PER_UNIT, Hints, choose_first, describe_crs
+from .sidecar import METRES_PER_UNIT, Hints, describe_crs
 from .times import UTC
 
 # Bounds the memory for one window, and so the size of a part.
@@ -39,7 +39,7 @@ UNIT_PATTERNS = {
     "us-ft": "us.*(ft|f(oo|ee)t)|f(oo)?t.?us",
 }
 OTHER_QUANTITY_PATTERN = r"slope|aspect|shade|intensity|ndvi|index|temperature|thermal|reflectance|cost|count|density"
-ELEVATION_TYPES = ("int16", "int32", "float32", "float64")
+ELEVATION_TYPES = ("int16", "uint16", "int32", "uint32", "float32", "float64")
 
 
 def parse_height_unit(text: str) -> float | None:
@@ -47,15 +47,26 @@ def parse_height_unit(text: str) -> float | None:
     return METRES_PER_UNIT.get(next(units, ""))
 
 
-def has_elevation(dataset: DatasetReader) -> bool:
-    """One band of signed numbers is elevation, unless its unit or description says otherwise."""
-    colors = [color for color in dataset.colorinterp if color != ColorInterp.alpha]
-    if len(colors) != 1 or colors[0] == ColorInterp.palette:
-        return False
-    if dataset.units[0]:
-        return parse_height_unit(dataset.units[0]) is not None
+def has_elevation(dataset: DatasetReader, hints: Hints) -> bool:
+    """One band of signed numbers is elevation, unless its unit or description says otherwise.
+
+    The option cannot make an image elevation, because it applies to a whole directory.
+    """
+    if hints.sidecar.is_elevation is not None:
+        return hints.sidecar.is_elevation
+    colors, unit, dtype = (
+        [it for it in dataset.colorinterp if it != ColorInterp.alpha],
+        dataset.units[0],
+        dataset.dtypes[0],
+    )
     is_other = re.search(OTHER_QUANTITY_PATTERN, dataset.descriptions[0] or "", re.IGNORECASE)
-    return dataset.dtypes[0] in ELEVATION_TYPES and not is_other
+    if len(colors) != 1 or colors[0] == ColorInterp.palette or dtype not in ELEVATION_TYPES or is_other:
+        return False
+    if unit and parse_height_unit(unit) is None:
+        return False
+    if hints.options.is_elevation is None and dtype.startswith("u") and not unit:
+        raise hints.build_error(f"its one band of {dtype} may be elevation or an image", is_elevation="true")
+    return hints.options.is_elevation is not False
 
 
 def list_times(dataset: DatasetReader) -> list[datetime]:
@@ -157,7 +168,7 @@ def read_raster(hints: Hints) -> Content:
         with rasterio.open(hints.path.resolve(), driver="GTiff", GEOREF_SOURCES="INTERNAL") as payload:
             payload_crs, payload_transform = read_crs(payload), payload.transform
     captured_at = hints.choose_time(list_times(dataset), "it has no capture time")
-    is_elevation = choose_first(hints.stated.is_elevation, has_elevation(dataset))
+    is_elevation = has_elevation(dataset, hints)
     kind, crs = ELEVATION_KIND if is_elevation else ORTHOPHOTO_KIND, hints.choose_crs(file_crs)
     if dataset.transform.is_identity or dataset.transform.is_degenerate:
         ground = hints.choose_ground(None, "its cells have no positions")

@@ -1,6 +1,7 @@
 """Puts the pieces and tiles of one file that the ledger lacks, and splits a piece that exceeds a limit."""
 
 import json
+import os
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import asdict, dataclass, field
@@ -16,7 +17,7 @@ from .errors import IngestError, PostponedError
 from .files import Version, check_unchanged
 from .ground import Ground, convert_footprint
 from .kinds import DEFAULT_KINDS, PROPERTIES_KIND, describe_missing_kind
-from .ledger import FileKey, Ledger
+from .ledger import FileKey, Ledger, StoredPiece
 from .piece import Content, Piece
 from .sidecar import Hints
 
@@ -27,12 +28,15 @@ TEXT_BUDGET_BYTES = 770
 MAX_BACKLOG_SHARE = 0.5
 MAX_PIECE_SHARE = 0.25
 WHOLE_KEY = ""
+# In the ledger, in place of a kind. No kind has a control character.
+DERIVED_TILES = "\ttiles"
 
 
 class NodeFullError(PostponedError):
-    def __init__(self, backlog_bytes: int) -> None:
-        super().__init__(f"the node has {backlog_bytes} unsaved bytes, and no space for more until some are saved")
-        self.backlog_bytes = backlog_bytes
+    def __init__(self, max_backlog_bytes: int) -> None:
+        super().__init__("the node has no space for it until more of its observations are saved")
+        self.max_backlog_bytes = max_backlog_bytes
+        """Another attempt can succeed once the node's backlog has fallen to this."""
 
 
 @dataclass
@@ -85,15 +89,28 @@ class FileUpload:
 
     def put_content(self) -> None:
         """The tiles go first: they are small, and they are what other robots drive on."""
+        ledger, revision = self.destination.ledger, self.destination.ledger.revision
         self.destination.check_kind(self.kind)
         ground = self.content.whole.locate()
         try:
-            if self.content.tiles is not None:
+            if self.content.tiles is not None and not ledger.has_completed(self.file, DERIVED_TILES):
                 self.put_tiles(self.content.tiles)
+                ledger.add_completion(self.file, DERIVED_TILES, revision)
         except TerrainError as error:
             self.destination.warn(f"{self.hints.path} gives no {TILE_KIND}: {error}")
-        stored_keys = self.destination.ledger.read_pieces(self.file, self.kind)
-        self.put_piece(self.content.whole, WHOLE_KEY, stored_keys, lambda: ground)
+        self.put_piece(self.content.whole, WHOLE_KEY, ledger.read_pieces(self.file, self.kind), lambda: ground)
+        for piece in self.list_outdated_pieces():
+            # The new sidecar gives no piece with its kind and key.
+            payload, position = encode_json({"withdrawn": piece.id}), Ground(piece.lat, piece.lon)
+            when = self.content.whole.captured_at
+            self.put_payload(payload, PROPERTIES_KIND, piece.id, "application/json", when, position, {}, piece.id)
+        ledger.add_completion(self.file, self.hints.stated.kind or "", revision)
+
+    def list_outdated_pieces(self) -> list[StoredPiece]:
+        """Only the default kinds are corrected: an equal file with another sidecar may be a second hazard."""
+        is_correction = self.kind in DEFAULT_KINDS and self.hints.sidecar.model_fields_set
+        pieces = self.destination.ledger.list_outdated_pieces(self.file) if is_correction else []
+        return [piece for piece in pieces if piece.kind in DEFAULT_KINDS]
 
     def put_tiles(self, tiles: Iterable[DerivedTile]) -> None:
         stored_keys, key = self.destination.ledger.read_pieces(self.file, TILE_KIND), None
@@ -126,9 +143,9 @@ class FileUpload:
             return "its ground is too wide for one observation"
         if (payload := piece.encode(max_bytes)) is None or len(payload) > max_bytes:
             return f"it exceeds {max_bytes} bytes, by --max-payload-bytes or the node's limits"
-        max_backlog_bytes = status.storage.capacity_bytes * MAX_BACKLOG_SHARE
-        if self.kind in DEFAULT_KINDS and status.backlog.bytes + len(payload) > max_backlog_bytes:
-            raise NodeFullError(status.backlog.bytes)
+        max_backlog_bytes = int(status.storage.capacity_bytes * MAX_BACKLOG_SHARE) - len(payload)
+        if self.kind in DEFAULT_KINDS and status.backlog.bytes > max_backlog_bytes:
+            raise NodeFullError(max_backlog_bytes)
         media_type = piece.media_type if key else self.hints.stated.media_type or piece.media_type
         properties = (self.hints.stated.properties or {}) | self.content.properties | ({"piece": key} if key else {})
         try:
@@ -150,15 +167,16 @@ class FileUpload:
         captured_at: datetime,
         ground: Ground,
         properties: dict[str, Any],
+        outdated_id: str | None = None,
     ) -> str:
         client, ledger = self.destination.client, self.destination.ledger
         self.destination.check_kind(kind)
-        properties = properties | {"file_name": self.file.name.decode(errors="replace")}
+        properties = properties | {"file_name": os.fsencode(self.hints.path.name).decode(errors="replace")}
         max_property_bytes = TEXT_BUDGET_BYTES - len(f"{self.destination.node_name}{kind}{media_type}".encode())
         if len(encode_json(properties)) > max_property_bytes:
             properties = self.shorten_properties(properties, max_property_bytes, ground)
-        outdated_id = ledger.read_outdated_pieces(self.file, kind).get(key)
-        superseded_ids = [outdated_id] if outdated_id else []
+        outdated_ids = [piece.id for piece in self.list_outdated_pieces() if (piece.kind, piece.key) == (kind, key)]
+        superseded_ids = [outdated_id] if outdated_id else outdated_ids[:1]
         check_unchanged(self.hints.path, self.version)
         try:
             response = client.put_observation(
@@ -172,8 +190,8 @@ class FileUpload:
                 **asdict(ground),
             )
         except StorageFullError as error:
-            raise NodeFullError(client.get_status().backlog.bytes) from error
-        ledger.add_piece(self.file, kind, key, response.id, superseded_ids)
+            raise NodeFullError(client.get_status().backlog.bytes - 1) from error
+        ledger.add_piece(self.file, StoredPiece(kind, key, response.id, ground.lat, ground.lon), superseded_ids)
         self.counts[kind] += 1
         self.size_bytes += len(payload)
         self.show_progress(self)

@@ -14,7 +14,7 @@ from ..models import Route
 from .costmap import DEFAULT_MAX_SLOPE_DEG, LETHAL_COST, UNKNOWN_COST, UnverifiedError, build_map
 from .frame import MapFrame
 from .hazards import DEFAULT_HAZARD_KINDS, DEFAULT_HAZARD_MARGIN_M
-from .map_files import write_map_files
+from .map_files import write_map_files, write_picture
 
 RETRY_TIMEOUT_S = 4
 
@@ -35,6 +35,7 @@ def parse_options() -> argparse.Namespace:
     add_option = parser.add_argument
     add_option("--buffer-m", type=float, default=50, help="the distance on each side of --route [%(default)s]")
     add_option("--output", type=Path, required=True, metavar="NAME", help="write NAME.tif, NAME.pgm and NAME.yaml")
+    add_option("--picture", type=Path, metavar="FILE", help="also write a PNG file for people")
     add_option("--max-age-s", type=float, required=True, help="fail if the news of hazards is older")
     add_option("--min-history-s", type=float, help="accept hazards that are complete only this far back")
     add_option("--allow-unverified", action="store_true", help="write the map even if hazards may be missing")
@@ -71,6 +72,9 @@ def write_map(options: argparse.Namespace) -> None:
     for observation_id, cause in cost_map.skipped_tiles.items():
         print(f"warning: tile {observation_id} is not drawn: {cause!r}", file=sys.stderr)
     paths = write_map_files(cost_map, options.output)
+    if options.picture:
+        write_picture(cost_map, options.picture)
+        paths.append(options.picture)
     unknown_share, lethal_share = map(cost_map.compute_share, (UNKNOWN_COST, LETHAL_COST))
     print(
         f"Wrote {', '.join(map(str, paths))}: {cost_map.extent.column_count} by {cost_map.extent.row_count} cells. "

@@ -9,10 +9,13 @@ from pathlib import Path
 import numpy as np
 import rasterio
 from affine import Affine
+from PIL import Image
 
-from .costmap import UNKNOWN_AGE_H, UNKNOWN_COST, CostMap, get_cell_transform
+from .costmap import LETHAL_COST, UNKNOWN_AGE_H, UNKNOWN_COST, CostMap, get_cell_transform
 
 NODATA = UNKNOWN_AGE_H
+FLAT_COLOR, STEEP_COLOR, LETHAL_COLOR = (250, 248, 235), (230, 159, 0), (30, 30, 30)
+HAZARD_COLOR, UNKNOWN_COLOR = (213, 0, 90), (170, 185, 200)
 
 
 def write_map_files(cost_map: CostMap, path: str | os.PathLike[str]) -> list[Path]:
@@ -54,6 +57,19 @@ def write_geotiff(cost_map: CostMap, path: Path) -> None:
         dataset.descriptions = ("cost", "age_h", "is_hazard")
         dataset.update_tags(**describe_map(cost_map))
         dataset.write(bands)
+
+
+def write_picture(cost_map: CostMap, path: str | os.PathLike[str]) -> None:
+    """Write a PNG file for people, with one pixel for each cell."""
+    # As uint8, `UNKNOWN_COST` is the last index.
+    palette = np.full((256, 3), UNKNOWN_COLOR, np.uint8)
+    palette[:LETHAL_COST] = np.linspace(FLAT_COLOR, STEEP_COLOR, LETHAL_COST)
+    palette[LETHAL_COST], palette[LETHAL_COST + 1] = LETHAL_COLOR, HAZARD_COLOR
+    image = Image.fromarray(
+        np.where(cost_map.is_hazard, np.uint8(LETHAL_COST + 1), cost_map.costs.view(np.uint8))[::-1]
+    )
+    image.putpalette(palette.tobytes())
+    image.save(path, "PNG")
 
 
 def write_nav2_map(cost_map: CostMap, image_path: Path, yaml_path: Path) -> None:
