@@ -220,7 +220,7 @@ pub struct HeaderClaim {
     /// From a robot: the claim covers only these zones.
     #[prost(message, optional, tag = "11")]
     pub zones: Option<GridIndexList>,
-    /// See [`crate::completeness::COMPLETENESS_VERSION`].
+    /// Always [`crate::completeness::COMPLETENESS_VERSION`], which release 0.4.0 requires.
     #[prost(uint32, tag = "12")]
     pub version: u32,
     #[prost(message, optional, tag = "13")]

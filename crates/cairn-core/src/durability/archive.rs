@@ -110,14 +110,11 @@ pub enum ArchiveChange {
     CommitNeeded,
 }
 
-/// Written with every transaction of a station.
+/// Written with every transaction of a station. Tags 2, 5 and 6 are reserved.
 #[derive(Clone, PartialEq, prost::Message)]
 struct StoredArchive {
     #[prost(message, optional, tag = "1")]
     round: Option<SigningRound>,
-    /// Whether the station is catching up. Only releases up to 0.3.0 read it. 0.3.0 also wrote tags 5 and 6.
-    #[prost(bool, tag = "2")]
-    is_recovering: bool,
     /// Differs from the store's count if a rebuild of the index has dropped the retired streams.
     #[prost(uint64, tag = "3")]
     retired_item_count: u64,
@@ -509,7 +506,6 @@ impl Archive {
         transaction.entries.extend(receipts.map(|record| (to_entry_key(record.key), Some(record.as_bytes().clone()))));
         let stored = StoredArchive {
             round: Some(self.incarnations.get_round()),
-            is_recovering: self.is_catching_up(),
             retired_item_count,
             restoration: self.restoration.encode(),
             unreceipted_since: self.missing.get_unreceipted_since(),
@@ -540,11 +536,9 @@ impl Archive {
         let record = self.incarnations.get_record();
         let receipt = view.find_receipt(stream, view.context.id());
         let counted = receipt.as_ref().and_then(|receipt| record.count_receipt(stream, receipt));
-        // Nodes of the first release count only the incarnations in `valid`.
-        let is_valid = receipt.as_ref().is_some_and(|receipt| record.valid.contains(&receipt.incarnation));
         let listed = receipt.as_ref().and_then(|receipt| receipt.sequences.to_bitmap().ok()).unwrap_or_default();
         // A named loss makes the receipt count correctly, but only a new one revives the stream at the other stations.
-        let is_exact = is_valid && listed == held && counted.is_some_and(|counted| counted == held);
+        let is_exact = listed == held && counted.is_some_and(|counted| counted == held);
         let mut named_losses = AliasSet::new();
         named_losses.insert_stream(
             stream,

@@ -35,7 +35,7 @@ use std::sync::Arc;
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{AliasSet, StreamId};
-use cairn_model::completeness::{COMPLETENESS_VERSION, HeaderExtent, KindSince, PendingHeaders, find_renumbered_kinds};
+use cairn_model::completeness::{HeaderExtent, KindSince, PendingHeaders, find_renumbered_kinds};
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::grid::Tile;
 use cairn_model::header_block::get_header_allocated_bytes;
@@ -392,7 +392,7 @@ impl HeaderExchange {
                 self.due_peers.insert(peer);
             }
             Some(HeaderBody::Batch(batch)) => self.receive_batch(peer, request_id, peer_kinds, batch, now),
-            Some(HeaderBody::Claim(claim)) if claim.version == COMPLETENESS_VERSION => {
+            Some(HeaderBody::Claim(claim)) => {
                 if let Some(claim) = reconcile_clocks(claim, now) {
                     link.receiver_mut().add_claim(request_id, claim);
                     self.apply_pending_claim(peer, now);
@@ -402,7 +402,7 @@ impl HeaderExchange {
                 link.receive_acknowledgement(request_id, batch_index);
                 self.due_peers.insert(peer);
             }
-            Some(HeaderBody::Claim(_)) | None => {}
+            None => {}
         }
         Ok(())
     }

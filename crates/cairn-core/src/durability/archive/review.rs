@@ -203,8 +203,6 @@ impl Archive {
         if !self.retirement_timer.poll(view.context.now, cycle_ms / RETIREMENT_REVIEWS_PER_CYCLE) {
             return;
         }
-        // A station of the first release would offer every retired stream again at each comparison.
-        let can_retire = view.iter_peer_stations().all(|(_, record)| record.history.is_some());
         let busy_streams = collect_busy();
         self.retirement_candidates.clear();
         let mut overdue_streams = Vec::new();
@@ -218,11 +216,11 @@ impl Archive {
                 if !is_needed && self.streams.remove_stream(stream) {
                     self.changes.push(ArchiveChange::Removed(stream));
                 }
-            } else if can_retire && view.is_settled(stream) {
+            } else if view.is_settled(stream) {
                 self.retirement_candidates.push(stream);
-            } else if can_retire && self.streams.poll_probe(stream, view.context.now, cycle_ms) {
+            } else if self.streams.poll_probe(stream, view.context.now, cycle_ms) {
                 self.issuer.mark_outdated(stream);
-            } else if can_retire && self.is_overdue(view, stream) {
+            } else if self.is_overdue(view, stream) {
                 overdue_streams.push(stream);
             }
         }

@@ -88,33 +88,29 @@ fn a_restart_after_a_retirement_forgets_neither_an_omission_nor_a_failed_copy() 
 
 #[test]
 fn an_alias_skipped_in_an_interrupted_pass_arrives_once_its_zone_is_declared() {
-    for is_previous_release in [false, true] {
-        let mut fleet = TestFleet::new();
-        fleet.get_node(STATION).is_previous_release = is_previous_release;
-        let interest = HeaderInterest { predicted_tiles: vec![get_tile(0), get_tile(1)], ..HeaderInterest::default() };
-        fleet.get_node(ROVER).exchange.set_interest(interest);
-        archive_capture(&mut fleet, HOLE, 0, 3 * DAY_MS, PayloadSource::Upload);
-        fleet.run_pass(STATION, ROVER, 10);
-        let queued = archive_capture(&mut fleet, HOLE, 1, 3 * DAY_MS, PayloadSource::Upload);
-        let note = fleet.create_capture(SCOUT, NOTE, 1, 2 * DAY_MS);
-        fleet.start_stream(SCOUT);
-        (0..2000).for_each(|_| _ = archive_capture(&mut fleet, HOLE, 0, 60 * HOUR_MS, PayloadSource::Upload));
-        fleet.run_seconds(10);
-        fleet.link_bytes = 2000;
-        fleet.open_link(STATION, ROVER);
-        fleet.run_seconds(3);
-        fleet.store_payload(STATION, note, PayloadSource::Upload);
-        fleet.run_seconds(8);
-        fleet.close_link(STATION, ROVER);
-        assert!(!fleet.has_header(ROVER, queued));
+    let mut fleet = TestFleet::new();
+    let interest = HeaderInterest { predicted_tiles: vec![get_tile(0), get_tile(1)], ..HeaderInterest::default() };
+    fleet.get_node(ROVER).exchange.set_interest(interest);
+    archive_capture(&mut fleet, HOLE, 0, 3 * DAY_MS, PayloadSource::Upload);
+    fleet.run_pass(STATION, ROVER, 10);
+    let queued = archive_capture(&mut fleet, HOLE, 1, 3 * DAY_MS, PayloadSource::Upload);
+    let note = fleet.create_capture(SCOUT, NOTE, 1, 2 * DAY_MS);
+    fleet.start_stream(SCOUT);
+    (0..2000).for_each(|_| _ = archive_capture(&mut fleet, HOLE, 0, 60 * HOUR_MS, PayloadSource::Upload));
+    fleet.run_seconds(10);
+    fleet.link_bytes = 2000;
+    fleet.open_link(STATION, ROVER);
+    fleet.run_seconds(3);
+    fleet.store_payload(STATION, note, PayloadSource::Upload);
+    fleet.run_seconds(8);
+    fleet.close_link(STATION, ROVER);
+    assert!(!fleet.has_header(ROVER, queued));
 
-        fleet.get_node(STATION).is_previous_release = false;
-        fleet.link_bytes = 35_000;
-        fleet.now += HOUR_MS;
-        fleet.set_interest(ROVER, 0, Some(1));
-        fleet.run_pass(STATION, ROVER, 20);
-        assert_complete(&fleet, note);
-    }
+    fleet.link_bytes = 35_000;
+    fleet.now += HOUR_MS;
+    fleet.set_interest(ROVER, 0, Some(1));
+    fleet.run_pass(STATION, ROVER, 20);
+    assert_complete(&fleet, note);
 }
 
 #[test]
@@ -296,24 +292,16 @@ fn an_undone_retraction_ends_a_claim_even_if_the_robot_cannot_write() {
 }
 
 #[test]
-fn claims_that_the_previous_release_has_sent_or_stored_do_not_count() {
-    for previous in [STATION, SATELLITE] {
-        let mut fleet = TestFleet::new();
-        fleet.get_node(previous).is_previous_release = true;
-        let hole = archive_capture(&mut fleet, HOLE, 0, 0, PayloadSource::Upload);
-        relay_to_rover(&mut fleet);
-        assert!(fleet.has_header(ROVER, hole));
-        assert_eq!(fleet.find_completeness(ROVER, 0, HOLE), None);
-
-        fleet.get_node(previous).is_previous_release = false;
-        relay_to_rover(&mut fleet);
-        assert_complete(&fleet, hole);
-        fleet.get_node(ROVER).marks.version = 0;
-        fleet.restart_node(ROVER);
-        fleet.set_interest(ROVER, 0, None);
-        fleet.run_pass(ROVER, SCOUT, 10);
-        assert_eq!([ROVER, SCOUT].map(|robot| fleet.find_completeness(robot, 0, HOLE)), [None, None]);
-    }
+fn claims_that_release_0_3_has_stored_do_not_count() {
+    let mut fleet = TestFleet::new();
+    let hole = archive_capture(&mut fleet, HOLE, 0, 0, PayloadSource::Upload);
+    relay_to_rover(&mut fleet);
+    assert_complete(&fleet, hole);
+    fleet.get_node(ROVER).marks.version = 0;
+    fleet.restart_node(ROVER);
+    fleet.set_interest(ROVER, 0, None);
+    fleet.run_pass(ROVER, SCOUT, 10);
+    assert_eq!([ROVER, SCOUT].map(|robot| fleet.find_completeness(robot, 0, HOLE)), [None, None]);
 }
 
 #[test]

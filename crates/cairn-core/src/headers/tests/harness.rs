@@ -10,7 +10,7 @@ use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::grid::{Cell, Position, Resolution, Tile};
 use cairn_model::header_block::{BlockKey, HeaderBlock, HeaderEntry, get_header_allocated_bytes};
 use cairn_model::header_codec::GROUPED_HEADER_FORMAT;
-use cairn_model::header_message::{AliasWord, EncodedHeaders, HeaderBody};
+use cairn_model::header_message::{AliasWord, EncodedHeaders};
 use cairn_model::header_storage::{HeaderQuota, HeaderWrite, RestoredHeaders, WrittenHeaders};
 use cairn_model::item::Item;
 use cairn_model::message::Message;
@@ -122,8 +122,6 @@ pub struct TestNode {
     pub has_hung_disk: bool,
     /// The true time at which its latest write succeeded.
     pub written_at: Timestamp,
-    /// Its messages lack the fields that release 0.3.0 does not have.
-    pub is_previous_release: bool,
     /// Received envelopes of this alias fail verification.
     pub rejected_alias: Option<Alias>,
     storage_bytes: u64,
@@ -199,7 +197,6 @@ impl TestFleet {
             has_unreadable_payload_index: false,
             has_hung_disk: false,
             written_at: START,
-            is_previous_release: false,
             clock_offset_ms: 0,
             is_catching_up: false,
             has_failing_disk: false,
@@ -393,14 +390,7 @@ impl TestFleet {
         }
         for peer in self.list_peers(id) {
             for bytes in std::mem::take(self.messages.get_mut(&(peer, id)).unwrap()) {
-                let Ok(Some(Message::Headers(mut message))) = Message::parse(bytes) else {
-                    panic!("not a header message")
-                };
-                match message.body.as_mut().filter(|_| self.nodes[peer.index()].is_previous_release) {
-                    Some(HeaderBody::Claim(claim)) => claim.version = 0,
-                    Some(HeaderBody::Batch(batch)) => batch.skipped_zones.clear(),
-                    _ => {}
-                }
+                let Ok(Some(Message::Headers(message))) = Message::parse(bytes) else { panic!("not a header message") };
                 self.get_node(id).exchange.handle_message(peer, message, now).unwrap();
             }
         }
