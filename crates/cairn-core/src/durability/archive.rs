@@ -14,6 +14,7 @@
 //! It reads the inventory and the records through an [`ArchiveView`], and changes neither. The caller applies each
 //! [`ArchiveChange`] from [`Archive::poll_changes`] before it starts a transaction.
 
+mod header_loss;
 mod lookup;
 mod losses;
 mod outage;
@@ -33,8 +34,8 @@ use cairn_model::sequence_set::SequenceSet;
 use cairn_model::storage::{RetiredSelection, RetiredStream, Transaction, Unreadable};
 use prost::Message as _;
 
-pub use self::losses::HeaderLoss;
-use self::losses::HeaderRepair;
+pub use self::header_loss::HeaderLoss;
+use self::header_loss::HeaderRepair;
 use super::completeness::Completeness;
 use super::incarnations::IncarnationLog;
 use super::issuer::{ReceiptIssuer, SignerRank, encode_sequences};
@@ -152,6 +153,8 @@ pub struct Archive {
     /// The announced losses since the start, and some that have been repaired.
     lost: AliasSet,
     header_repair: Option<HeaderRepair>,
+    /// See [`Self::poll_rollback`].
+    has_new_rollback: bool,
     /// Held payloads that the store has indexed from packs, and not yet read back.
     unverified: AliasSet,
     unreadable: Unreadable,
@@ -206,6 +209,7 @@ impl Archive {
             unannounced_losses: AliasSet::new(),
             lost: AliasSet::new(),
             header_repair: stored.header_repair,
+            has_new_rollback: false,
             unverified: AliasSet::new(),
             unreadable: Unreadable::default(),
             unsigned: AliasSet::new(),
@@ -380,7 +384,7 @@ impl Archive {
     /// the station's own record does not replace it, so it has entered the records.
     pub fn handle_own_record(&mut self, view: &ArchiveView, record: &Record, is_newer: bool) {
         let nonce = self.entropy.generate_nonce();
-        let mut has_new_incarnation = false;
+        let (mut has_new_incarnation, previous_loss_id) = (false, self.find_loss_id());
         if record.key.kind == RecordKind::INCARNATIONS {
             has_new_incarnation =
                 self.incarnations.check_record(&Incarnations::decode(record.body()).unwrap_or_default(), nonce);
@@ -416,6 +420,9 @@ impl Archive {
         if has_new_incarnation {
             self.completeness.record_unknown_loss();
             self.restart_signing(view);
+        }
+        if self.find_loss_id() != previous_loss_id || (is_newer && record.key.kind == RecordKind::INCARNATIONS) {
+            (self.header_repair, self.has_new_rollback) = (None, true);
         }
     }
 

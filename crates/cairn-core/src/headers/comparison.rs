@@ -1,46 +1,25 @@
 //! The table's part in the comparison of [states](crate::station) between stations: what it lists, and the copies of old
 //! headers that it makes for a station that has neither them nor their payloads.
 
-use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
-use cairn_model::completeness::ClaimBounds;
-use cairn_model::fleet::NodeId;
 use cairn_model::header_block::{BlockKey, HeaderBlock};
-use cairn_model::value::KindSet;
 
-use super::HeaderExchange;
-use super::claims::StationClaims;
 use super::copies::COPY_ALIAS_COUNT;
 use super::index::HeaderIndex;
 use crate::timer::Timer;
 
-/// The blocks are sorted into old and recent ones this often per cycle, because that reads them all.
-const AGE_REVIEWS_PER_CYCLE: i64 = 4;
-/// Bounds one request for lacking headers.
-const MAX_LACKING_COUNT: u64 = 65_536;
-
-/// What a station holds, by age.
-pub struct Holdings {
-    /// The sets have every payload that the station held at this time, apart from those of retired streams.
-    pub copied_at: Timestamp,
-    pub recent: AliasSet,
-    pub old: AliasSet,
-    /// No payload outside `recent` was captured later. `None` if there is none.
-    pub old_until: Option<Timestamp>,
-}
-
 #[derive(Default)]
 pub struct Comparison {
     /// The members of the blocks that were past the retention at the last review.
-    old_members: AliasSet,
-    age_timer: Timer,
-    /// The members of the blocks that have left the index since [`HeaderExchange::take_deleted`].
-    deleted: AliasSet,
+    pub old_members: AliasSet,
+    pub age_timer: Timer,
+    /// The members of the blocks that have left the index since the station last took them.
+    pub deleted: AliasSet,
     /// What other stations have requested and the table lacks, before and after the comparison with the payloads.
     requested: AliasSet,
     uncopied: AliasSet,
     /// Payloads whose copies the table did not keep, because they are retracted or their kind is unknown.
-    unneeded: AliasSet,
+    pub unneeded: AliasSet,
 }
 
 impl Comparison {
@@ -70,111 +49,5 @@ impl Comparison {
 
     pub fn record_unneeded(&mut self, aliases: &AliasSet) {
         self.unneeded.insert_all(aliases);
-    }
-}
-
-/// Returns about [`MAX_LACKING_COUNT`] of `aliases` at most: the last of each stream.
-fn select_newest(aliases: &AliasSet) -> AliasSet {
-    let excess_count = aliases.len().saturating_sub(MAX_LACKING_COUNT + aliases.count_streams() as u64);
-    aliases.difference(&aliases.select_first(excess_count))
-}
-
-impl HeaderExchange {
-    /// Returns what this station may claim at present.
-    pub fn claim_bounds(&self) -> Option<&ClaimBounds> {
-        self.table.claims().get_station()?.bounds()
-    }
-
-    /// Returns the stations that are unheard at present, this one included. [`Self::claim_bounds`] may be older.
-    pub fn unheard_stations(&self) -> &[NodeId] {
-        &self.unheard_stations
-    }
-
-    pub fn set_claim_bounds(&mut self, bounds: Option<ClaimBounds>, unheard_stations: Vec<NodeId>) {
-        self.table.set_claim_bounds(bounds);
-        self.unheard_stations = unheard_stations;
-    }
-
-    /// Withholds this station's claims from `peer` while that may be about to reveal a rollback.
-    pub fn set_claim_withheld(&mut self, peer: NodeId, is_withheld: bool) {
-        if let Some(link) = self.links.get_mut(&peer) {
-            link.set_claim_withheld(is_withheld);
-        }
-    }
-
-    /// See [`Self::set_claims_suspended`].
-    pub fn has_suspended_claims(&self) -> bool {
-        self.table.claims().get_station().is_some_and(StationClaims::is_suspended)
-    }
-
-    /// Returns a hash of what decides which payloads have a header in the table: the kinds and the retracted periods.
-    pub fn compute_rules_digest(&self) -> u64 {
-        let rules_hash = self.rules.compute_retraction_digest() ^ self.rules.distinct_kinds().0;
-        self.rules.kind_hashes().iter().fold(rules_hash, |digest, hash| digest.rotate_left(7) ^ u64::from(*hash))
-    }
-
-    fn find_latest_omission(&self) -> Option<Timestamp> {
-        self.table.claims().get_station()?.omissions().find_latest(KindSet(u64::MAX))
-    }
-
-    /// Returns the latest capture time of a payload whose header the ordinary exchange need not have.
-    pub fn find_old_until(&self, now: Timestamp) -> Timestamp {
-        self.rules.get_retention_start(now).max(self.find_latest_omission().unwrap_or(Timestamp::MIN))
-    }
-
-    /// `held` has the payloads of the live streams. `recent` has other streams only with `lists_retired`. Returns `None`
-    /// until the table has covered the payloads once.
-    pub fn describe_holdings(&mut self, held: &AliasSet, lists_retired: bool, now: Timestamp) -> Option<Holdings> {
-        let copied_at = self.table.copies().get_completed_at(now)?;
-        let (has_omissions, uncopied) = (self.find_latest_omission().is_some(), self.collect_uncopied());
-        let old_until = self.find_old_until(now);
-        let (index, comparison) = self.table.split_comparison();
-        if comparison.age_timer.poll(now, self.settings.cycle_ms / AGE_REVIEWS_PER_CYCLE) {
-            let retention_start = self.rules.get_retention_start(now);
-            comparison.old_members = AliasSet::new();
-            for (key, block) in index.iter_blocks().filter(|(_, block)| block.content.latest_at <= retention_start) {
-                comparison.old_members.set_word(key.stream, key.index, block.content.get_member_bits());
-            }
-        }
-        let mut recent = AliasSet::new();
-        for (stream, known) in index.known().iter_streams() {
-            if lists_retired || held.get_stream(stream).is_some() {
-                recent.insert_stream(stream, known.clone());
-            }
-        }
-        recent.remove_all(&comparison.old_members);
-        // Without an omission, the table has every payload that needs a header.
-        let old = if has_omissions { held.difference(&recent) } else { held.intersection(&comparison.old_members) };
-        let old = old.difference(&uncopied).difference(&comparison.unneeded);
-        let old_until = (has_omissions || !comparison.old_members.is_empty()).then_some(old_until);
-        Some(Holdings { copied_at, recent, old, old_until })
-    }
-
-    /// Removes the aliases that are in the table, that it has [trimmed](super::trimmed), or that are [gaps](super::pending)
-    /// of their own zones.
-    pub fn remove_known(&self, aliases: &mut AliasSet) {
-        if !aliases.is_empty() {
-            *aliases = aliases.difference(self.table.index().known()).difference(self.table.pending().listed());
-            aliases.remove_all(self.table.trimmed().aliases());
-        }
-    }
-
-    /// Returns the held payloads that neither the table nor the claims' omissions cover yet.
-    pub fn collect_uncopied(&self) -> AliasSet {
-        self.table.collect_uncopied()
-    }
-
-    /// Returns the aliases that a station's table has deleted since the last call.
-    pub fn take_deleted(&mut self) -> AliasSet {
-        std::mem::take(&mut self.table.split_comparison().1.deleted)
-    }
-
-    /// Repeats the request to the linked `station`, and names in it the newest of `lacking` to get them at any age.
-    pub fn request_lacking(&mut self, station: NodeId, lacking: &AliasSet) {
-        let lacking = if self.table.has_space_for_history() { select_newest(lacking) } else { AliasSet::new() };
-        if let Some(link) = self.links.get_mut(&station) {
-            link.repeat_request(lacking);
-            self.due_peers.insert(station);
-        }
     }
 }

@@ -15,6 +15,7 @@ mod eviction;
 mod fair_queue;
 mod grouping;
 mod history;
+mod holdings;
 mod index;
 mod link;
 mod pending;

@@ -212,6 +212,12 @@ impl Horizons {
         self.unrepaired
     }
 
+    /// Makes the repairs provisional again, after news of a rollback. That news may be about to reach the others too.
+    pub fn reopen_repairs(&mut self, now: Timestamp) {
+        self.unrepaired = HeaderLoss::All;
+        self.peers.values_mut().for_each(|peer| peer.repaired_at = now);
+    }
+
     /// Returns the most that this station may lack of any other's headers. If that is nothing, no loss of its own matters,
     /// which is how the stations of a new fleet begin to claim.
     pub fn get_uncompared(&self) -> HeaderLoss {

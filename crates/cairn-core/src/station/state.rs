@@ -209,6 +209,9 @@ impl StateExchange {
             max_history_wait_ms: services.context.cycle_ms() / HISTORY_WAIT_DIVISOR,
         };
         iter_rolled_back(services).for_each(|station| self.horizons.record_loss(station, HeaderLoss::All));
+        if archive.poll_rollback() {
+            self.horizons.reopen_repairs(limits.now);
+        }
         self.update_excused(services);
         self.count_states(archive, services);
         let mut lost = archive.collect_lost();

@@ -135,7 +135,8 @@ fn ring_with_a_dead_station_claims_through_restarts_and_a_wipe() {
 
 #[test]
 fn stations_that_have_lost_their_disks_do_not_confirm_each_other() {
-    for loss in [FaultKind::Wipe, FaultKind::Rollback { age_s: 1500.0 }] {
+    let rollback = FaultKind::Rollback { age_s: 1500.0 };
+    for (loss, return_s) in [(FaultKind::Wipe, 2100.0), (rollback, 2100.0), (rollback, 3500.0)] {
         let mut scenario = build_fleet(3, &list_ring_links(3), 7000.0);
         // The scout knows of the starts after the backup, and so reveals a rollback. The rover has nothing from before the loss.
         scenario.contacts.insert(0, build_contact(0.0..7000.0, SCOUT, get_station(2), 2_000_000));
@@ -145,10 +146,11 @@ fn stations_that_have_lost_their_disks_do_not_confirm_each_other() {
             scenario = add_fault(scenario, node, 2000.0..2100.0, loss);
         }
         for node in [SATELLITE, ROVER] {
-            scenario = add_fault(scenario, node, 2000.0..2100.0, FaultKind::Wipe);
+            scenario = add_fault(scenario, node, 2000.0..return_s, FaultKind::Wipe);
         }
+        scenario = add_fault(scenario, SCOUT, 2000.0..return_s, FaultKind::Kill);
         let checks = Checks::simulate(&scenario, 0.0);
-        checks.assert_results(2200.0..5000.0, false);
+        checks.assert_results(return_s + STEP_S..5000.0, false);
         checks.assert_results(6500.0..FOREVER, true);
     }
 }

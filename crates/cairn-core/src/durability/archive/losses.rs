@@ -6,37 +6,23 @@ use cairn_model::alias::AliasSet;
 use cairn_model::claim::PeerSummary;
 use cairn_model::fleet::Role;
 
+use super::header_loss::{HeaderLoss, HeaderRepair};
 use super::{Archive, ArchiveChange};
 use crate::context::Context;
 
-/// Which headers a station may lack because of a loss, in ascending order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, prost::Enumeration)]
-#[repr(i32)]
-pub enum HeaderLoss {
-    None = 0,
-    /// Only those that are older than the retention.
-    History = 1,
-    All = 2,
-}
-
-/// How far the station has replaced the headers of one loss. Recovering the payloads can take months longer.
-#[derive(Clone, Copy, PartialEq, prost::Message)]
-pub struct HeaderRepair {
-    /// See [`cairn_model::claim::DiskHistory::loss_id`].
-    #[prost(fixed64, tag = "1")]
-    loss_id: u64,
-    #[prost(enumeration = "HeaderLoss", tag = "2")]
-    remaining: i32,
-}
-
 impl Archive {
-    fn find_loss_id(&self) -> Option<u64> {
+    pub(super) fn find_loss_id(&self) -> Option<u64> {
         self.incarnations.get_record().history.as_ref().filter(|it| it.is_recovering).map(|history| history.loss_id)
     }
 
     pub fn get_header_loss(&self) -> HeaderLoss {
         let Some(loss_id) = self.find_loss_id() else { return HeaderLoss::None };
         self.header_repair.filter(|repair| repair.loss_id == loss_id).map_or(HeaderLoss::All, |it| it.remaining())
+    }
+
+    /// Returns whether a peer has revealed a wipe or a rollback since the last call.
+    pub fn poll_rollback(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_rollback)
     }
 
     pub fn has_unindexed_packs(&self) -> bool {
