@@ -115,9 +115,9 @@ fn lists_retired(retired_rounds: &[PeerSummary]) -> bool {
     retired_rounds.iter().any(|peer| peer.complete_round.is_none())
 }
 
-/// Returns the stations that have an incarnations record of which their present disk does not yet know.
-fn iter_rolled_back(services: &Services) -> impl Iterator<Item = NodeId> {
-    services.records.iter_conflicts().map(|record| record.key.author)
+/// Returns whether `station` has an incarnations record of which its present disk does not yet know.
+fn is_rolled_back(services: &Services, station: NodeId) -> bool {
+    services.records.iter_conflicts().any(|record| record.key.author == station)
 }
 
 impl StateExchange {
@@ -154,10 +154,15 @@ impl StateExchange {
         }
     }
 
-    /// Withdraws the claims until the next tick if `change` may reveal a loss.
-    pub fn check_record(&self, services: &mut Services, change: &RecordChange) {
+    /// Withdraws the claims until the next tick if `change` may reveal a loss. A station's incarnations record precedes
+    /// the state that admits its loss, so only a later state of it can repair this station.
+    pub fn check_record(&mut self, services: &mut Services, change: &RecordChange) {
         let may_reveal_loss = match change {
-            RecordChange::Accepted { record } => record.key.kind == RecordKind::INCARNATIONS,
+            RecordChange::Accepted { record } if record.key.kind == RecordKind::INCARNATIONS => {
+                self.horizons.record_loss(record.key.author, HeaderLoss::All);
+                true
+            }
+            RecordChange::Accepted { .. } => false,
             RecordChange::OwnClaimReceived { record, is_newer } => *is_newer && record.key.kind != RecordKind::ARCHIVE,
         };
         if may_reveal_loss {
@@ -182,8 +187,7 @@ impl StateExchange {
             return;
         }
         let state_at = signed_at.min(context.now).saturating_sub_unsigned(state.lag_ms).max(0);
-        let least_loss =
-            if iter_rolled_back(services).any(|it| it == station) { HeaderLoss::All } else { HeaderLoss::None };
+        let least_loss = if is_rolled_back(services, station) { HeaderLoss::All } else { HeaderLoss::None };
         let decode_loss = |loss| HeaderLoss::try_from(loss).unwrap_or(HeaderLoss::All).max(least_loss);
         let waiting = WaitingState {
             horizon: Horizon { state_at, until: find_horizon(services, station, state_at, self.period_ms) },
@@ -208,7 +212,6 @@ impl StateExchange {
             grace_ms: 2 * self.period_ms + MIN_PERIOD_MS,
             max_history_wait_ms: services.context.cycle_ms() / HISTORY_WAIT_DIVISOR,
         };
-        iter_rolled_back(services).for_each(|station| self.horizons.record_loss(station, HeaderLoss::All));
         if archive.poll_rollback() {
             self.horizons.reopen_repairs(limits.now);
         }

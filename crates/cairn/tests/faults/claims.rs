@@ -141,7 +141,6 @@ async fn check_two_losses_and_a_dead_holder(loss: DataLoss) {
         station.start().await.unwrap();
     }
     // The satellite learns of these starts, and so can reveal a rollback. It never gets the hazards.
-    last.wait_for_status("has caught up", |status| !status.catching_up).await;
     wait_for_new_claim(&fleet, rover, &[]).await;
     satellite.kill();
     let ids = scout.put_captures(0..3).await;
