@@ -161,12 +161,12 @@ impl ContactPlan {
         self.compute_arrivals_through(sources, until, |_| true)
     }
 
-    /// As [`Self::compute_earliest_arrivals`], over the nodes for which `is_relay` holds.
+    /// As [`Self::compute_earliest_arrivals`], over the contacts for which `is_usable` holds.
     pub fn compute_arrivals_through(
         &self,
         sources: &[(NodeId, Timestamp)],
         until: Timestamp,
-        is_relay: impl Fn(NodeId) -> bool,
+        is_usable: impl Fn(&Contact) -> bool,
     ) -> Vec<Option<Timestamp>> {
         let node_count = sources.iter().map(|(node, _)| node.index() + 1).fold(self.node_count, usize::max);
         let mut arrivals = vec![None; node_count];
@@ -179,7 +179,7 @@ impl ContactPlan {
             arrivals[node.index()] = Some(time);
             for contact in self.iter_contacts(node, time, until) {
                 let (peer, arrival) = (contact.get_peer(node), time.max(contact.start_at));
-                if arrival < queued_times[peer.index()] && contact.get_rate_bps(node) > 0 && is_relay(peer) {
+                if arrival < queued_times[peer.index()] && contact.get_rate_bps(node) > 0 && is_usable(contact) {
                     queued_times[peer.index()] = arrival;
                     frontier.push(Reverse((arrival, peer)));
                 }

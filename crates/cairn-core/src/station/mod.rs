@@ -454,7 +454,7 @@ impl RoleHandler for Station {
         self.archive
             .update_restoration_windows(|station| compute_relay_window_bytes(services, &self.topology, station));
         claims::handle_tick(&mut self.archive, services);
-        self.states.handle_tick(&mut self.archive, services);
+        self.states.handle_tick(&mut self.archive, services, &self.topology);
         self.backlog.handle_tick(&services.context, &services.ledger, services.inventory.held());
         self.review_backbone(services);
         self.arrival_reporter.handle_tick(&services.context, &mut services.links);

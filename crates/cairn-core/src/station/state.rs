@@ -13,10 +13,13 @@ use cairn_model::claim::PeerSummary;
 use cairn_model::clock::{has_stepped, is_in_future};
 use cairn_model::completeness::ClaimBounds;
 use cairn_model::fleet::{NodeId, Role};
+use cairn_model::plan::Contact;
 use cairn_model::record::{Record, RecordKind};
 use prost::Message as _;
 
 use super::horizons::{Horizon, HorizonLimits, Horizons, WaitingState};
+use super::topology::Topology;
+use crate::context::Context;
 use crate::durability::archive::{Archive, HeaderLoss};
 use crate::services::{RecordChange, Services};
 use crate::timer::Timer;
@@ -61,6 +64,9 @@ struct StationState {
     confirmed_loss: i32,
     #[prost(bool, tag = "11")]
     has_unindexed_packs: bool,
+    /// The stations to which open terrestrial links lead from the author, which is one of them.
+    #[prost(uint32, repeated, tag = "12")]
+    connected_stations: Vec<u32>,
     /// The headers and summaries within the retention, which the ordinary exchange supplies.
     #[prost(message, required, tag = "6")]
     recent: EncodedAliasSet,
@@ -82,6 +88,8 @@ pub struct StateExchange {
     clock_read_at: Timestamp,
     /// See [`StationState::echoes`].
     echoes: BTreeMap<u32, Timestamp>,
+    /// See [`StationState::connected_stations`].
+    connected_stations: Vec<u32>,
     /// Aliases that need no header though they are neither in the table nor in the inventory: the payloads of retired
     /// streams, and what the table has deleted, which the claims already exclude.
     excused: AliasSet,
@@ -92,23 +100,6 @@ pub struct StateExchange {
     request_timer: Timer,
     request_count: usize,
     pruning_timer: Timer,
-}
-
-/// Returns the time until which the plan explains that no state of `station` later than `state_at` has arrived.
-fn find_horizon(services: &Services, station: NodeId, state_at: Timestamp, period_ms: i64) -> Timestamp {
-    let context = &services.context;
-    let departure = state_at + (context.cycle_ms() / PASS_MARGIN_DIVISOR).max(2 * period_ms);
-    let find_arrival = |until, is_relay: fn(Role) -> bool| {
-        let is_relay = |node| context.fleet().get_role(node).is_some_and(is_relay);
-        let arrivals = context.config.plan.compute_arrivals_through(&[(station, departure)], until, is_relay);
-        *arrivals.get(context.id().index())?
-    };
-    if services.links.get(station).is_some() || find_arrival(departure, |role| role == Role::Station).is_some() {
-        return state_at;
-    }
-    // Robots carry states only between stations that satellites do not serve.
-    let until = state_at + MAX_DELAY_CYCLES * context.cycle_ms();
-    find_arrival(until, |role| role != Role::Robot).or_else(|| find_arrival(until, |_| true)).unwrap_or(state_at)
 }
 
 fn lists_retired(retired_rounds: &[PeerSummary]) -> bool {
@@ -128,6 +119,7 @@ impl StateExchange {
             rules_digest: services.headers.compute_rules_digest(),
             clock_read_at: now,
             echoes: BTreeMap::new(),
+            connected_stations: Vec::new(),
             excused: AliasSet::new(),
             published_losses: None,
             period_ms: MIN_PERIOD_MS,
@@ -190,7 +182,7 @@ impl StateExchange {
         let least_loss = if is_rolled_back(services, station) { HeaderLoss::All } else { HeaderLoss::None };
         let decode_loss = |loss| HeaderLoss::try_from(loss).unwrap_or(HeaderLoss::All).max(least_loss);
         let waiting = WaitingState {
-            horizon: Horizon { state_at, until: find_horizon(services, station, state_at, self.period_ms) },
+            horizon: Horizon { state_at, until: self.find_horizon(context, station, &state, state_at) },
             loss: decode_loss(state.loss),
             confirmed_loss: decode_loss(state.confirmed_loss),
             has_unindexed_packs: state.has_unindexed_packs,
@@ -202,10 +194,41 @@ impl StateExchange {
         self.horizons.add_state(station, waiting, context.now);
     }
 
-    pub fn handle_tick(&mut self, archive: &mut Archive, services: &mut Services) {
+    /// Returns the time until which the plan explains that no state of `station` later than `state` has arrived.
+    fn find_horizon(&self, context: &Context, station: NodeId, state: &StationState, state_at: Timestamp) -> Timestamp {
+        let sides = [&self.connected_stations, &state.connected_stations];
+        if sides[0].contains(&station.0.into()) || sides[1].contains(&context.id().0.into()) {
+            return state_at;
+        }
+        let departure = state_at + (context.cycle_ms() / PASS_MARGIN_DIVISOR).max(2 * self.period_ms);
+        let until = state_at + MAX_DELAY_CYCLES * context.cycle_ms();
+        let is_cut = |contact: &Contact| {
+            let ends = [contact.node_a, contact.node_b].map(|node| u32::from(node.0));
+            contact.start_at <= state_at
+                && contact.joins_stations(context.fleet())
+                && sides.iter().any(|side| side.contains(&ends[0]) != side.contains(&ends[1]))
+        };
+        let find_arrival = |is_relay: fn(Role) -> bool| {
+            let is_relay = |node| context.fleet().get_role(node).is_some_and(is_relay);
+            let is_usable =
+                |contact: &Contact| is_relay(contact.node_a) && is_relay(contact.node_b) && !is_cut(contact);
+            *context
+                .config
+                .plan
+                .compute_arrivals_through(&[(station, departure)], until, is_usable)
+                .get(context.id().index())?
+        };
+        // Robots carry states only between stations that satellites do not serve.
+        let arrival = find_arrival(|role| role != Role::Robot).or_else(|| find_arrival(|_| true));
+        arrival.filter(|arrival| *arrival > departure).unwrap_or(state_at)
+    }
+
+    pub fn handle_tick(&mut self, archive: &mut Archive, services: &mut Services, topology: &Topology) {
         self.check_validity(services);
         let (id, fleet) = (services.context.id(), services.context.fleet());
         self.horizons.set_stations(&Vec::from_iter(fleet.iter_role(Role::Station).filter(|station| *station != id)));
+        let connected = fleet.iter_role(Role::Station).filter(|it| *it == id || topology.is_connected(*it));
+        self.connected_stations = connected.map(|station| station.0.into()).collect();
         let limits = HorizonLimits {
             now: services.context.now,
             max_unheard_count: fleet.max_unheard_stations,
@@ -315,6 +338,7 @@ impl StateExchange {
             loss: loss.into(),
             confirmed_loss: confirmed_loss.into(),
             has_unindexed_packs: archive.has_unindexed_packs(),
+            connected_stations: self.connected_stations.clone(),
             recent: holdings.recent.to_encoded(),
             old: holdings.old.to_encoded(),
             old_until: holdings.old_until,

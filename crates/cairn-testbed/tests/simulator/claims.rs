@@ -65,8 +65,15 @@ fn cut_link(scenario: Scenario, left: u16, right: u16, period: Range<f64>) -> Sc
     add_fault(scenario, get_station(left), period, FaultKind::LinkDown { peer: Some(get_station(right)) })
 }
 
-/// The time of each of the rover's entries, and whether its check passed with the whole history.
-struct Checks(Vec<(f64, bool)>);
+/// One of the rover's entries.
+#[derive(Debug)]
+struct Check {
+    entry_s: f64,
+    /// Infinite without a claim of the whole history.
+    age_s: f64,
+}
+
+struct Checks(Vec<Check>);
 
 impl Checks {
     /// Asserts that no claim omits a hazard that was saved more than `delay_s` before its `through`.
@@ -74,7 +81,7 @@ impl Checks {
         let run = simulate_scenario(scenario, &SimulationOptions::default()).unwrap().run;
         let check_answer = |answer: &Answer| {
             let entry_s = scenario.visits[answer.visit as usize].entry_s.unwrap();
-            let Some(claim) = answer.completeness.first() else { return (entry_s, false) };
+            let Some(claim) = answer.completeness.first() else { return Check { entry_s, age_s: FOREVER } };
             for (index, (observation, outcome)) in (0..).zip(scenario.observations.iter().zip(&run.outcomes)) {
                 let is_saved = outcome.saved.to_seconds() < claim.through_s - delay_s;
                 let is_listed = answer.observations.contains(&index) || answer.headers.contains(&index);
@@ -85,15 +92,15 @@ impl Checks {
                     scenario.faults
                 );
             }
-            (entry_s, claim.through_s >= entry_s - MAX_AGE_S && claim.since_s < 0.0)
+            Check { entry_s, age_s: if claim.since_s < 0.0 { entry_s - claim.through_s } else { FOREVER } }
         };
         Self(run.answers.iter().map(check_answer).collect())
     }
 
     #[track_caller]
     fn assert_results(&self, period: Range<f64>, expected: bool) {
-        let checks = Vec::from_iter(self.0.iter().filter(|(entry_s, _)| period.contains(entry_s)));
-        let unexpected = Vec::from_iter(checks.iter().filter(|(_, has_passed)| *has_passed != expected));
+        let checks = Vec::from_iter(self.0.iter().filter(|check| period.contains(&check.entry_s)));
+        let unexpected = Vec::from_iter(checks.iter().filter(|check| (check.age_s <= MAX_AGE_S) != expected));
         assert!(!checks.is_empty() && unexpected.is_empty(), "{unexpected:?}");
     }
 }
@@ -172,15 +179,27 @@ fn satellite_that_restarts_between_its_passes_repeats_its_claim() {
     Checks::simulate(&scenario, 0.0).assert_results(1000.0..FOREVER, true);
 }
 
-#[test]
-fn stations_without_terrestrial_links_claim_while_the_planned_passes_bring_states() {
-    let mut scenario = build_fleet(4, &[], 12_000.0);
+/// `scenario` has four stations. They get a satellite that meets them all, until it fails.
+fn check_claims_through_satellite(mut scenario: Scenario) {
     let ferry = NodeId(scenario.nodes.len() as u16);
     scenario.nodes.push(NodeRow { name: "ferry".into(), role: Role::Satellite, ..scenario.nodes[0].clone() });
     (0..4).for_each(|index| add_passes(&mut scenario, ferry, get_station(3 - index), 140.0 * f64::from(index)));
     let checks = Checks::simulate(&add_fault(scenario, ferry, 8000.0..FOREVER, FaultKind::Kill), 2.0 * CYCLE_S);
     checks.assert_results(3000.0..8000.0, true);
+    // The rover's claim is then as recent as one from a connected station.
+    assert!(checks.0.iter().all(|check| !(3000.0..8000.0).contains(&check.entry_s) || check.age_s < 1.5 * CYCLE_S));
     checks.assert_results(10_000.0..FOREVER, false);
+}
+
+#[test]
+fn stations_without_terrestrial_links_claim_while_the_planned_passes_bring_states() {
+    check_claims_through_satellite(build_fleet(4, &[], 12_000.0));
+}
+
+#[test]
+fn halves_of_a_cut_ring_claim_while_the_planned_passes_bring_states() {
+    let scenario = build_fleet(4, &list_ring_links(4), 12_000.0);
+    check_claims_through_satellite(cut_link(cut_link(scenario, 1, 2, 700.0..FOREVER), 3, 0, 700.0..FOREVER));
 }
 
 #[test]
