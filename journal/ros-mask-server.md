@@ -21,6 +21,9 @@ That deletes the counting of subscribers, the waits for delivery, and the repeat
 
 **Wrong guess.** The first test of a dropped subscriber also passed with the watchdog, which always waited for at least one subscriber. With a second, healthy subscriber it fails there.
 
+**A later find.** If the server was killed within half a second before a stop, the bridge exited with 0 without starting another, and the subscriber kept its open mask. The server now confirms the end of each lease, and a bridge that stops
+without that confirmation starts one. Starting one whenever none listens would leave a process behind after a service manager has signalled both.
+
 **Cost and limits.** The server keeps 75 MB after the bridge has ended. A stopped bridge closes all ground with 100, also if `unverified_cost` is lower. While the server itself hangs, a new subscriber can get the last mask for about 5 s.
 Nothing can reach a subscriber that is cut off, or whose bridge and server are killed together: it must enforce the heartbeat's timeout itself.
 

@@ -104,6 +104,7 @@ def main() -> None:
         if "fix" in request:
             fix.latitude, fix.longitude = request["fix"]
             fix.status.status = request.get("status", NavSatStatus.STATUS_FIX)
+            fix.position_covariance[::4] = request.get("variance_m2", 0)
         if "path" in request:
             poses = [PoseStamped(pose=Pose(position=Point(x=float(x), y=float(y)))) for x, y in request["path"]]
             publishers["plan"].publish(Path(header=header, poses=poses))

@@ -464,6 +464,18 @@ def test_a_stop_of_both_processes_closes_the_mask_and_leaves_no_server(start_rob
     assert os.waitpid(server_pid, 0) == (server_pid, 0)
 
 
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_stop_closes_the_mask_although_the_server_has_just_ended_or_hangs(
+    start_robot: Callable[..., Robot], signal_number: int
+) -> None:
+    robot = start_open_robot(start_robot)
+    [server_pid] = list_child_pids(robot.bridge.pid)
+    os.kill(server_pid, signal_number)
+    robot.bridge.terminate()
+    assert robot.bridge.wait(TIMEOUT_S) == 0
+    robot.wait_for_costs({(-150, 150): 100})
+
+
 def test_the_heartbeat_names_the_mask_and_ends_with_the_lease(start_robot: Callable[..., Robot]) -> None:
     robot = start_open_robot(start_robot)
     robot.wait_for_state(is_mask_confirmed=True)
@@ -576,12 +588,12 @@ bridge.main()
     wait_until(lambda: fleet.create_client("rover").list_intents() == [])
 
 
-def drive_robot(robot: Robot, north_m: float, points: list[tuple[float, float]]) -> None:
+def drive_robot(robot: Robot, north_m: float, points: list[tuple[float, float]], variance_m2: float = 0) -> None:
     """`points` are in the map frame of `start_at`."""
     datum = locate_point(0, north_m)
     frame = MapFrame(datum["lat"], datum["lon"], 0)
     for point in points:
-        robot.send_request(fix=frame.convert_to_geojson(Point(point))["coordinates"][::-1])
+        robot.send_request(fix=frame.convert_to_geojson(Point(point))["coordinates"][::-1], variance_m2=variance_m2)
         time.sleep(0.3)
 
 
@@ -598,6 +610,15 @@ def test_a_failed_check_leaves_the_track_open_except_at_hazards(
     robot.wait_for_costs(expected | {(10, 0): 100})
     with fleet.pause_node("offline"):
         robot.wait_for_state(costs=[100])
+
+
+def test_an_outlier_or_an_inaccurate_fix_opens_no_ground(start_robot: Callable[..., Robot]) -> None:
+    robot = start_at(start_robot, "offline", 107_000)
+    drive_robot(robot, 107_000, [(0, 0), (2, 0), (2, 9.5), (2, 0), (4, 0)])
+    drive_robot(robot, 107_000, [(4, -2), (4, -4), (4, -2)], variance_m2=9)
+    drive_robot(robot, 107_000, [(4, 0), (6, 0), (8, 0), (10, 0)], variance_m2=1)
+    robot.wait_for_costs({(1, 0): 0, (9, 0): 0})
+    assert robot.send_request(probes=[(2, 5), (2, 9.5), (4, -4)])["probed_costs"] == [100, 100, 100]
 
 
 def test_driving_on_the_track_does_not_extend_it_and_it_expires(start_robot: Callable[..., Robot]) -> None:

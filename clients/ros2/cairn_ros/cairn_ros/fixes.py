@@ -22,6 +22,8 @@ class Fix:
     """By the receiver's clock, or 0."""
     arrived_at_s: float
     """By the system clock."""
+    variance_m2: float
+    """The larger of the two horizontal variances that the receiver states, or 0."""
 
 
 def get_stamp_s(message: object) -> float:
@@ -41,7 +43,8 @@ class FixHistory:
 
     def add_fix(self, message: NavSatFix) -> Fix | None:
         """Return None for a message without a position, such as the default of 0,0, and for a repeat of the last."""
-        fix = Fix(message.latitude, message.longitude, get_stamp_s(message), time.time())
+        variance_m2 = float(max(message.position_covariance[0], message.position_covariance[4]))
+        fix = Fix(message.latitude, message.longitude, get_stamp_s(message), time.time(), variance_m2)
         has_position = abs(fix.lat) <= 90 and abs(fix.lon) <= 180 and (fix.lat, fix.lon) != (0, 0)
         is_repeat = fix.stamp_s and self.last_fix and fix.stamp_s == self.last_fix.stamp_s
         if has_position and message.status.status >= NavSatStatus.STATUS_FIX and not is_repeat:

@@ -1,7 +1,9 @@
 """Sends the keepout mask to the mask server, renews its lease, and starts a server if none responds."""
 
 import array
+import contextlib
 import json
+import math
 import os
 import signal
 import socket
@@ -20,6 +22,7 @@ from rclpy.serialization import serialize_message
 from .mask_protocol import (
     ACCEPTED_REPLY,
     BUSY_REPLY,
+    CLOSED_REPLY,
     LEASE_DURATION_S,
     MASK_TOPIC,
     RENEWAL_INTERVAL_S,
@@ -49,6 +52,8 @@ class MaskClient:
         self._serialized_mask = b""
         self._expires_at_s = 0.0
         self._is_stopped = False
+        # False once a server has confirmed that this bridge's mask is no longer published.
+        self._may_be_published = False
         self.failure: str | None = "the mask server has not replied yet"
         self._thread = threading.Thread(target=self._send_masks, daemon=True)
         self._thread.start()
@@ -81,7 +86,7 @@ class MaskClient:
                 self.set_mask(self._grid[0], np.maximum(self._grid[1], np.int8(min_cost)))
 
     def end_lease(self) -> None:
-        """Make the server close all ground. One that hangs is replaced, and its successor starts with that mask."""
+        """Make the server close all ground. One that hangs or has died is replaced, and the next starts closed."""
         with self._condition:
             self._is_stopped = True
             self._condition.notify()
@@ -96,6 +101,8 @@ class MaskClient:
                 self.failure = f"the mask is not published: {error}"
             with self._condition:
                 self._condition.wait_for(lambda: self._is_stopped, RENEWAL_INTERVAL_S)
+        if self._may_be_published:
+            self._start_server()
 
     def _use_connection(self) -> None:
         with socket.socket(socket.AF_UNIX) as connection:
@@ -106,14 +113,15 @@ class MaskClient:
                 self._start_server()
                 raise ConnectionError("the mask server is starting") from None
             process_id = authenticate_peer(connection)
+            if self._server_process and self._server_process.pid == process_id:
+                # It is no longer starting, so it is replaced even if the kernel has not finished its exit.
+                self._started_at_s = -math.inf
             try:
                 self._send_requests(connection)
             except TimeoutError:
                 if process_id:
                     os.kill(process_id, signal.SIGKILL)
                     # The kernel has freed the address long before the next server binds it.
-                    if self._server_process and self._server_process.pid == process_id:
-                        self._server_process.wait()
                     self._start_server()
                 raise
 
@@ -123,8 +131,11 @@ class MaskClient:
             # In this order, a renewal never covers an older mask than the one for which it was made.
             expires_at_s, mask = self._expires_at_s, self._serialized_mask
             data, sent_mask = b"" if mask is sent_mask else mask, mask
-            connection.sendall(REQUEST_PREFIX.pack(expires_at_s, len(data)) + data)
-            if (reply := connection.recv(1)) != ACCEPTED_REPLY:
+            self._may_be_published = True
+            # A server that has disconnected may have left a reply.
+            with contextlib.suppress(ConnectionError):
+                connection.sendall(REQUEST_PREFIX.pack(expires_at_s, len(data)) + data)
+            if (reply := self._receive_reply(connection)) != ACCEPTED_REPLY:
                 raise ConnectionError(BUSY_FAILURE if reply == BUSY_REPLY else "the mask server has disconnected")
             self.failure = None
             with self._condition:
@@ -132,7 +143,13 @@ class MaskClient:
                     self._condition.wait(RENEWAL_INTERVAL_S)
         # The server closes the mask, and then its end.
         connection.shutdown(socket.SHUT_WR)
-        connection.recv(1)
+        self._receive_reply(connection)
+
+    def _receive_reply(self, connection: socket.socket) -> bytes:
+        reply = connection.recv(1)
+        if reply in (BUSY_REPLY, CLOSED_REPLY):
+            self._may_be_published = False
+        return reply
 
     def _start_server(self) -> None:
         process, self._server_process = self._server_process, None

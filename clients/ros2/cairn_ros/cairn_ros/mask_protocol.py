@@ -19,6 +19,8 @@ REQUEST_PREFIX = struct.Struct("!dI")
 ACCEPTED_REPLY = b"A"
 # Another bridge holds the lease, or the server is stopping.
 BUSY_REPLY = b"B"
+# The server has ended the lease, and has closed all ground. It needs no request.
+CLOSED_REPLY = b"C"
 # Linux's `struct ucred`.
 CREDENTIALS = struct.Struct("iII")
 

@@ -24,6 +24,7 @@ from std_msgs.msg import Header
 from .mask_protocol import (
     ACCEPTED_REPLY,
     BUSY_REPLY,
+    CLOSED_REPLY,
     LEASE_DURATION_S,
     MASK_TOPIC,
     REQUEST_PREFIX,
@@ -54,7 +55,8 @@ class MaskServer:
         self._frame_name: str = node.declare_parameter("map_frame", "map").value
         self._mask_publisher = node.create_publisher(OccupancyGrid, MASK_TOPIC, MASK_QOS)
         self._heartbeat_publisher = node.create_publisher(Header, f"{self._mask_publisher.topic_name}/heartbeat", 1)
-        self._is_leased = self._is_stopping = False
+        self._lease_writer: asyncio.StreamWriter | None = None
+        self._is_stopping = False
         self._close_all_ground()
 
     async def serve_until_stopped(self, listener: socket.socket) -> None:
@@ -75,7 +77,7 @@ class MaskServer:
         with contextlib.closing(writer):
             try:
                 authenticate_peer(writer.get_extra_info("socket"))
-                if self._is_leased or self._is_stopping:
+                if self._lease_writer or self._is_stopping:
                     writer.write(BUSY_REPLY)
                     await asyncio.wait_for(reader.read(), LEASE_DURATION_S)
                 else:
@@ -84,7 +86,7 @@ class MaskServer:
                 self._node.get_logger().warning(f"the connection of a bridge has ended: {error!r}")
 
     async def _serve_lease(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self._is_leased, header, expires_at_s = True, None, time.monotonic() + LEASE_DURATION_S
+        self._lease_writer, header, expires_at_s = writer, None, time.monotonic() + LEASE_DURATION_S
         try:
             while True:
                 expires_at_s, data = await asyncio.wait_for(read_request(reader), expires_at_s - time.monotonic())
@@ -101,12 +103,14 @@ class MaskServer:
                     self._heartbeat_publisher.publish(header)
                 writer.write(ACCEPTED_REPLY)
         finally:
-            self._is_leased = False
             self._close_all_ground()
 
     def _close_all_ground(self) -> None:
         header = Header(frame_id=self._frame_name, stamp=self._node.get_clock().now().to_msg())
+        lease_writer, self._lease_writer = self._lease_writer, None
         self._mask_publisher.publish(build_closed_mask(header))
+        if lease_writer:
+            lease_writer.write(CLOSED_REPLY)
 
 
 async def read_request(reader: asyncio.StreamReader) -> tuple[float, bytes]:

@@ -14,7 +14,7 @@ from shapely.geometry import LineString, Point
 from .fixes import MAX_FIX_COUNT, Fix
 
 # Consecutive fixes that are farther apart than the track's width are joined only within both of these limits.
-MAX_STEP_M = 10
+MAX_SPEED_M_PER_S = 5
 MAX_STEP_S = 2
 # These two are shares of the width. Together they keep the robot's own cell within the track.
 POINT_SPACING_SHARE = 1 / 8
@@ -46,7 +46,9 @@ class Track:
         self._opened_through_s = -math.inf
 
     def add_fix(self, fix: Fix) -> None:
-        self._new_fixes.append((fix, time.monotonic()))
+        """Ignore a fix whose standard deviation exceeds half the width: its noise would open ground."""
+        if fix.variance_m2 <= (self._width_m / 2) ** 2:
+            self._new_fixes.append((fix, time.monotonic()))
 
     def update_points(self) -> None:
         while self._new_fixes:
@@ -54,7 +56,8 @@ class Track:
             position = self._frame.project_geometry(Point(fix.lon, fix.lat)).coords[0]
             is_joined = False
             if previous := self._last_fix_point:
-                max_step_m = MAX_STEP_M if passed_at_s - previous.passed_at_s <= MAX_STEP_S else 0
+                step_s = passed_at_s - previous.passed_at_s
+                max_step_m = MAX_SPEED_M_PER_S * step_s if step_s <= MAX_STEP_S else 0
                 is_joined = math.dist(previous.position, position) <= max(max_step_m, self._width_m)
             self._last_fix_point = point = TrackPoint(position, passed_at_s, is_joined)
             distance_m = math.dist(self._points[-1].position, position) if self._points else math.inf
