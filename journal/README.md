@@ -87,6 +87,8 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [Many robots on one radio channel](shared-radio.md)
 - [Saving for a robot whose satellite radio has failed](stranded-robots.md)
 - [Replication without terrestrial links](relay.md)
+- [Relaying on a connected ground network](ground-network.md)
+- [Deliveries over crosslinks](crosslinks.md)
 - [Which needed copies a full store keeps](relay-eviction.md)
 - [Backpressure from terrestrial links](backpressure.md)
 - [Receipts for a satellite that is short of space](expedited-receipts.md)

@@ -455,8 +455,8 @@ impl RobotRelay {
     ) {
         let targets = collect_targets(context, records);
         self.window = targets.window;
-        // A sixteenth of the pass. Promise 5 does not count on a fifth, and relays that have arrived meanwhile take the rest.
-        let max_bytes = link.budget().get_limits(context.now).max_transfer_bytes / 2;
+        // An eighth of the pass, which promise 5 does not count on.
+        let max_bytes = link.budget().get_limits(context.now).max_transfer_bytes;
         for TransferCandidate { item, priority, .. } in copies.iter_mut().filter(|_| !targets.stations.is_empty()) {
             if priority.class == TransferClass::Requested
                 && (!targets.has_running_station || *requested_bytes + u64::from(item.size_bytes) <= max_bytes)
