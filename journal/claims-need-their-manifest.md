@@ -13,6 +13,6 @@ Links compared only digests of retractions, areas and kinds, which every new set
 
 A robot keeps an earlier claim while a later manifest arrives: it is as true as without that news, and ages as usual. The digests stay, because two copies of the directory can give one number to different manifests, and 0.4.0 states none.
 
-**Cost.** 7 bytes per request. If a root's small pages never arrive, the stations make no claims until `fleet pull` and `fleet publish`, and their status says so.
+**Cost.** 7 bytes per request. The third rule let one root without its pages stop every station, so it [now delays only a station's first claim](partial-root-stops-claims.md).
 
 **Tests.** `no_claim_reaches_a_node_with_an_earlier_manifest` and `stored_claim_does_not_count_after_a_start_under_an_earlier_manifest` in the core, and `cairn/tests/operator/rollouts.rs` on real processes.

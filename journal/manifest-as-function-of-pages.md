@@ -9,7 +9,7 @@ other change on that page, such as a replaced key or a kind's values. Nodes then
 | --- | --- |
 | Random node indexes | Not built. They make a clash rare (0.6% for twenty nodes in each copy), but the invariant must hold in a clash anyway, and for kinds. Release 0.4.0 refuses such nodes, so they need an enabling step, before which an existing fleet keeps the bug. |
 | Relay a page's other changes, without its entry | Not built. Two nodes that have seen the same pages would disagree on the index, by who told them. |
-| A published entry beats one of 0.3.0 | Not built. Nodes of 0.4.0 would pick another owner, and a period that 0.3.0 has retracted by index would move to the wrong robot. |
+| A published entry beats one of 0.3.0 | Not built at first. Nodes of 0.4.0 would pick another owner, and a period that 0.3.0 has retracted by index would move to the wrong robot. |
 | **Relay every needed page** | Chosen. It deletes the filter, and keeps the winner of a clash as in 0.4.0. |
 
 The filter kept an abandoned enrolment from displacing a node everywhere. It only delayed that: the nodes that had the page displaced it already, and the pull that their warning asks for made it final.
@@ -21,10 +21,10 @@ The filter kept an abandoned enrolment from displacing a node everywhere. It onl
   Now an entry is left out of the fold only if one single earlier entry includes it, which no further page can change.
 
 After that, 1 of 15,000 histories failed, and none of the 7,500 with two copies. It had three, and lost a change of an address. By reading, that takes a node that one pull has displaced and another has restored: a displaced entry keeps no address.
-A node that still has that page relays it, so the nodes agree all the same. Storing whole displaced entries would end it, and was not tried.
+Displaced entries [now keep their values](regained-index-loses-values.md).
 
-**Cost.** A node that was never published, or only [at an isolated station](published-backup-displaces-robot.md), now loses its links on all nodes to an earlier abandoned enrolment whose page enters the fleet. So does any node to an abandoned enrolment of 0.3.0.
-Its observations stay valid, and it must be enrolled again. If releases up to 0.3.0 signed both sides, a period of the loser names no source, and applies to the winner until a pull from the loser's directory.
+**Cost.** A node that was never published, or only [at an isolated station](published-backup-displaces-robot.md), now loses its links on all nodes to an earlier abandoned enrolment whose page enters the fleet.
+Its observations stay valid, and it must be enrolled again. Two further costs have been removed: [published nodes lost to enrolments of 0.3.0](abandoned-enrolment-displaces-published-node.md), and [a period of the loser hid the winner's hazards](unnamed-period-hides-winner.md).
 
 **Tests.** `cairn-operator/tests/operator/convergence.rs`, and `clash_withholds_no_change` and `node_gets_a_missed_kind_or_enrolment_whose_index_is_contested` in `backups.rs`.
 They replace three tests that required the withholding or the order for 0.3.0.

@@ -12,7 +12,7 @@ Its archive and an import get only those areas, and so does a pull.
 | The root is section 0, and travels with the pages of members | As section 7 it would follow them. A node that has never had a root would then report the first rooted manifest with its first page. |
 | Each page of areas states the count and the hash of its set, and every change signs all of them | The root alone was the first design. But the highest root can come from a backup, and list older areas than the fleet has. "That page or a later one" then accepts every mixture, and "exactly that page" never completes, because later versions replace it on every node. |
 | Fingerprints in the root, not hashes | Each page is signed already. The fingerprint orders pages of one version as the exchange does, so a node with the other page of that number is not stuck. |
-| A manifest that only lacks its root keeps its number | The first `fleet publish` after the upgrade then changes nothing that a node or an alert shows. |
+| A manifest that only lacks its root keeps its number | The first `fleet publish` after the upgrade then changes nothing that a node or an alert shows, unless it marks nodes as published. |
 | `complete.records` counts only once the store has all its pages | The file is written before the store's commit. Applying its pages could readmit a station ahead of the incarnations record that voids its receipts. |
 | A pull leaves partial areas out | Signing the last whole ones above them would revert the other copy's change. Refusing the pull would block for good if the rest never arrives. Now `fleet update --areas` overrides them. |
 

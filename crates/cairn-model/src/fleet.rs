@@ -162,6 +162,8 @@ pub struct Retractions {
     /// The periods of nodes that share their index with another, each with the `source` of its node's headers. A table of
     /// headers leaves out only `periods`, because it must get a header to learn its source.
     pub contested_periods: Vec<(NodeId, String, Range<Timestamp>)>,
+    /// The periods that may belong to any of several nodes with one index. They retract nothing until the operator names one.
+    pub ambiguous_periods: Vec<(NodeId, Range<Timestamp>)>,
     /// The `source` of each stream that has the index of a contested period, and of which the node has stored a header.
     pub stream_sources: BTreeMap<StreamId, String>,
     /// By station whose revocation is undone: the number of the manifest that undid it.

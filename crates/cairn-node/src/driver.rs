@@ -314,8 +314,16 @@ impl Driver {
                 self.node.await_station(peer);
             }
         }
-        self.node.set_manifest_outdated(!peers.is_empty() || self.assembler.get_pages().lacks_listed_rules());
         self.update_snapshot(|snapshot, _| snapshot.unlisted_peers = peers);
+        self.update_manifest_outdated();
+    }
+
+    /// Missing pages delay only the first claim after a start, and only until the station has caught up. Their sole holder may be a
+    /// robot between passes or a dead station, which must not stop the fleet's claims.
+    fn update_manifest_outdated(&mut self) {
+        let is_starting = self.node.is_catching_up() && self.node.claim_bounds().is_none();
+        let lacks_pages = is_starting && self.assembler.get_pages().lacks_listed_rules();
+        self.node.set_manifest_outdated(lacks_pages || !self.handle.snapshot.load().unlisted_peers.is_empty());
     }
 
     /// Applies authentic `pages` of the manifest, whatever their versions.
@@ -324,10 +332,11 @@ impl Driver {
         self.apply_operator_changes();
     }
 
-    fn publish_catching_up(&self) {
+    fn publish_catching_up(&mut self) {
         let is_catching_up = self.node.is_catching_up() || !self.handle.snapshot.load().unlisted_peers.is_empty();
         if is_catching_up != self.handle.snapshot.load().is_catching_up {
             self.update_snapshot(|snapshot, _| snapshot.is_catching_up = is_catching_up);
+            self.update_manifest_outdated();
         }
     }
 

@@ -31,6 +31,15 @@ pub fn list_operator_warnings(snapshot: &Snapshot, node: NodeId, now: Timestamp)
             "only some pages of manifest {number} have arrived; if that lasts, run `cairn fleet pull` and `cairn fleet publish`"
         ));
     }
+    warnings.extend(fleet.retractions.ambiguous_periods.iter().map(|(source, period)| {
+        format!(
+            "the period from {} to {} is not retracted, because it may belong to {:?} or to another node with that index; run \
+             `cairn fleet pull`, repeat its `cairn fleet retract --source`, and publish",
+            format_time(period.start),
+            format_time(period.end),
+            get_node_name(fleet, *source)
+        )
+    }));
     let is_station = fleet.get_role(node) == Some(Role::Station);
     let contested = fleet.retractions.contested_periods.iter();
     let owned = contested.filter(|(source, name, _)| fleet.nodes[source.index()].name == *name);

@@ -146,6 +146,10 @@ pub struct MemberEntry {
     pub displaced: Vec<DisplacedEntry>,
     #[prost(enumeration = "Publication", tag = "7")]
     publication: i32,
+    /// Whether a node of [`Publication::Unknown`] has been through `fleet publish` since. It keeps that state, which shows that it
+    /// may have periods without a name.
+    #[prost(bool, tag = "8")]
+    is_republished: bool,
     /// The last values of `address` before the current one, oldest first. Peers still listen for the node there, because
     /// a mistyped address could otherwise close the only link over which its correction can arrive.
     #[prost(string, repeated, tag = "12")]

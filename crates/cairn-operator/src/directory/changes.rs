@@ -136,9 +136,19 @@ impl Operator {
         })
     }
 
+    /// Replaces the ambiguous periods inside `period` that may belong to `source`.
     pub fn retract_period(&mut self, source: &str, period: Range<Timestamp>) -> Result<()> {
-        let targets = self.build_period_targets(source, period)?;
+        let targets = self.build_period_targets(source, period.clone())?;
         self.change_manifest(|manifest, number| {
+            let is_replaced = |target: &&RetractionTarget| {
+                let sources = manifest.list_period_sources(target);
+                sources.len() > 1
+                    && sources.contains(&source)
+                    && period.start <= target.start_at
+                    && target.end_at <= period.end
+            };
+            let replaced: Vec<_> = manifest.iter_retracted().filter(is_replaced).cloned().collect();
+            set_retracted(manifest, replaced, false, number);
             set_retracted(manifest, targets, true, number);
             Ok(())
         })
@@ -163,8 +173,8 @@ impl Operator {
         self.change_manifest(|manifest, number| {
             let overlaps = |target: &&RetractionTarget| {
                 let is_same_source = |own: &RetractionTarget| {
-                    let is_owner = |target| !manifest.is_source_displaced(target);
-                    own.source == target.source && (target.source_name == source || (is_owner(own) && is_owner(target)))
+                    own.source == target.source
+                        && manifest.list_period_sources(target).contains(&manifest.list_period_sources(own)[0])
                 };
                 target.id.is_empty()
                     && targets.iter().any(is_same_source)

@@ -98,7 +98,9 @@ impl Operator {
         if has_later_areas(remote_pages, &self.manifest_pages) {
             merged.copy_areas(&remote);
         }
-        revoke_repeated_names(&mut merged, self.choose_manifest_number());
+        // The station's numbers can be ahead of this directory's and of the clock.
+        let change_number = self.choose_manifest_number().max(remote_pages.get_number() + 1);
+        revoke_repeated_names(&mut merged, change_number);
         let is_conflicting = |index: &usize| {
             let member = &local.members[*index];
             let is_same_key =
@@ -109,7 +111,7 @@ impl Operator {
         };
         let conflicting = (0..local.members.len()).filter(is_conflicting);
         let conflicting_names = conflicting.map(|index| local.members[index].name.clone()).collect();
-        name_displaced_periods(&mut merged, local, self.choose_manifest_number());
+        name_contested_periods(&mut merged, local, change_number);
         let unpublished_changes = remote.list_changes(&merged);
         if unpublished_changes.is_empty() {
             // The station's order of entries keeps its pages. An undo that it has missed changes no value, and must stay.
@@ -177,14 +179,18 @@ fn revoke_repeated_names(manifest: &mut Manifest, change_number: u64) {
     }
 }
 
-/// Adds the source's name to those periods of `local` that a release up to 0.3.0 has retracted, and whose node has lost its
-/// index in `merged`. Without it, they would apply to the owner of the index.
-fn name_displaced_periods(merged: &mut Manifest, local: &Manifest, change_number: u64) {
-    for target in local.iter_retracted().filter(|target| target.id.is_empty() && target.source_name.is_empty()) {
-        let Some(member) = local.members.get(target.source as usize) else { continue };
-        let named = RetractionTarget { source_name: member.name.clone(), ..target.clone() };
-        if merged.is_source_displaced(&named) {
-            set_retracted(merged, [target.clone()], false, change_number);
+/// Adds the source's name to each period of `merged` that a release up to 0.3.0 has retracted for an index that is now contested,
+/// if `local` or `merged` shows that source. Without it, the period is ambiguous, or release 0.4.0 applies it to the wrong node.
+fn name_contested_periods(merged: &mut Manifest, local: &Manifest, change_number: u64) {
+    let unnamed = merged.iter_retracted().filter(|target| target.id.is_empty() && target.source_name.is_empty());
+    for target in Vec::from_iter(unnamed.cloned()) {
+        let merged_sources = merged.list_period_sources(&target);
+        let is_local = local.iter_retracted().any(|own| *own == target);
+        let sources = if is_local { local.list_period_sources(&target) } else { merged_sources.clone() };
+        let [name] = sources[..] else { continue };
+        let named = RetractionTarget { source_name: name.into(), ..target.clone() };
+        if merged_sources != merged.list_period_sources(&named) || merged.is_source_displaced(&named) {
+            set_retracted(merged, [target], false, change_number);
             set_retracted(merged, [named], true, change_number);
         }
     }

@@ -308,6 +308,11 @@ fn pages_of_the_previous_release_decode_and_keep_their_encoding() {
     assert_eq!(manifest.to_fleet().unwrap().model.kinds, [build_kind("scan", 1.0)]);
     let member = &manifest.members[0];
     assert_eq!((&*member.name, &*member.address, member.revoked_from), ("n", "x", Some(3)));
-    assert!(!manifest.mark_published());
     assert!(manifest.encode_sections()[..2] == expected);
+
+    // A publication adds only `4001`, which is `is_republished`. Release 0.4.0 ignores that field.
+    assert!(manifest.mark_published() && !manifest.mark_published());
+    let [(_, members), settings, _] = manifest.encode_sections();
+    assert_eq!(hex::encode(&members[0]), "0a0f0a016e10021a017822016b28034001");
+    assert!(settings == expected[1]);
 }

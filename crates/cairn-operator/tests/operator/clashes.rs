@@ -1,5 +1,7 @@
 //! Two copies of the operator's directory that have given one index to different nodes.
 
+use std::path::Path;
+
 use cairn_model::alias::{Alias, StreamId};
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::{NodeId, Role};
@@ -9,8 +11,8 @@ use cairn_model::observation::{DEFAULT_MEDIA_TYPE, Header, Metadata};
 use cairn_model::record::{Audience, Record};
 use cairn_node::fleet::certificates::read_key;
 use cairn_node::fleet::files::replace_file;
-use cairn_node::fleet::manifest::RetractionTarget;
-use cairn_node::fleet::pages::{FileVersion, Section, encode_record_file};
+use cairn_node::fleet::manifest::{MemberEntry, Publication, RetractionTarget};
+use cairn_node::fleet::pages::{FileVersion, PageSet, Section, encode_record_file};
 use cairn_node::fleet::{Bundle, HeldPages, Keyring};
 use cairn_operator::{Operator, PullReport};
 use prost::Message;
@@ -184,6 +186,165 @@ fn pull_hides_the_periods_of_the_displaced_node_from_earlier_releases() {
         let page = pulled.list_records().into_iter().find(|page| page.key == page_key).unwrap();
         assert!(EarlierRetractions::decode(page.body()).unwrap().entries.iter().all(|entry| entry.end_at == 0));
     }
+}
+
+/// Rewrites the directory as release 0.3.0 would have signed it: without a root, states or names of sources.
+fn downgrade_directory(operator: Operator, directory: &Path) -> Operator {
+    let (mut manifest, mut records) = (operator.get_manifest().clone(), operator.list_manifest_records());
+    drop(operator);
+    manifest.members.iter_mut().for_each(|member| member.set_publication(Publication::Unknown));
+    manifest.retractions.iter_mut().for_each(|retraction| retraction.target.source_name.clear());
+    records.retain(|page| Section::from_key(page.key) != Some(Section::Root));
+    let mut pages = PageSet::from_iter(records);
+    let key = read_key(&directory.join("operator.key")).unwrap();
+    let signer = Keyring::new(key.clone(), key.verifying_key());
+    for (section, bodies) in manifest.encode_sections() {
+        if let Some(page) = pages.get(section.get_key(Audience::All, 0)).filter(|page| page.body() != bodies[0]) {
+            pages.insert(Record::sign(page.key, page.version + 1, &bodies[0], &signer));
+        }
+    }
+    for path in [directory.to_path_buf(), directory.join("bundles/station")].iter().filter(|path| path.exists()) {
+        replace_file(&path.join("manifest.records"), &encode_record_file(FileVersion::One, pages.iter())).unwrap();
+    }
+    Operator::open(directory).unwrap()
+}
+
+impl Clash {
+    /// Retracts a period of `name`, and then downgrades `current`, `backup` or both, as `are_downgraded` says.
+    fn create_with_unnamed_period(name: &str, are_downgraded: [bool; 2]) -> Self {
+        let Self { mut current, mut backup, directories } = Self::create();
+        if name == "rover" { &mut current } else { &mut backup }.retract_period(name, PERIOD).unwrap();
+        (4..9).for_each(|port| backup.set_address("scout", format!("127.0.0.1:{port}").parse().unwrap()).unwrap());
+        let [current, backup] = [(current, 0), (backup, 1)].map(|(operator, index)| match are_downgraded[index] {
+            true => downgrade_directory(operator, directories[index].path()),
+            false => operator,
+        });
+        Self { current, backup, directories }
+    }
+
+    /// Returns a station that has received the pages of both copies.
+    fn merge_copies(&self) -> Bundle {
+        let mut station = load_bundle(&self.current, "station");
+        apply_records(&mut station, &[self.current.list_records(), self.backup.list_records()].concat());
+        station
+    }
+}
+
+fn list_held_records(station: &Bundle) -> Vec<Record> {
+    station.assembler.get_pages().iter().cloned().collect()
+}
+
+#[test]
+fn period_without_a_name_belongs_to_the_only_node_of_an_early_release() {
+    for (name, are_downgraded) in [("rover", [true, false]), ("scout", [false, true])] {
+        for is_published in [false, true] {
+            let mut clash = Clash::create_with_unnamed_period(name, are_downgraded);
+            if is_published {
+                if name == "rover" { &mut clash.backup } else { &mut clash.current }.mark_published().unwrap();
+            }
+            let mut station = clash.merge_copies();
+            assert_eq!(list_retracted_sources(&station), [name], "is_published {is_published}");
+            let directory = tempfile::tempdir().unwrap();
+            std::fs::copy(clash.directories[0].path().join("operator.key"), directory.path().join("operator.key"))
+                .unwrap();
+            let (mut pulled, _) = Operator::pull_records(directory.path(), list_held_records(&station)).unwrap();
+            apply_records(&mut station, &pulled.list_records());
+            assert_eq!(list_retracted_sources(&station), [name], "after a pull, is_published {is_published}");
+            pulled.undo_period_retraction(name, PERIOD).unwrap();
+            apply_records(&mut station, &pulled.list_records());
+            assert_eq!(list_retracted_sources(&station), [""; 0]);
+        }
+    }
+}
+
+#[test]
+fn period_that_may_belong_to_either_node_hides_neither_until_the_operator_names_one() {
+    for (name, own_index) in [("rover", 0), ("scout", 1)] {
+        for pulled_index in [0, 1] {
+            let clash = Clash::create_with_unnamed_period(name, [true, true]);
+            let mut station = clash.merge_copies();
+            assert_eq!(list_retracted_sources(&station), [""; 0], "a period of {name}");
+            let retractions = &station.assembler.get_fleet().retractions;
+            assert_eq!(retractions.ambiguous_periods, [(CLASHING_NODE, PERIOD)]);
+            assert!(retractions.is_unconfirmed(0, StreamId::new(CLASHING_NODE, 1)));
+
+            drop((clash.current, clash.backup));
+            let directory = clash.directories[pulled_index].path();
+            let (mut pulled, _) = Operator::pull_records(directory, list_held_records(&station)).unwrap();
+            if pulled_index != own_index {
+                apply_records(&mut station, &pulled.list_records());
+                assert_eq!(list_retracted_sources(&station), [""; 0], "after a pull into the other directory");
+                pulled.retract_period(name, PERIOD).unwrap();
+            }
+            pulled.check_descent(&station.assembler.get_pages()).unwrap();
+            apply_records(&mut station, &pulled.list_records());
+            assert_eq!(list_retracted_sources(&station), [name]);
+            let retractions = &station.assembler.get_fleet().retractions;
+            assert_eq!((retractions.ambiguous_periods.len(), retractions.unconfirmed_sources.len()), (0, 0));
+            assert_eq!(station.assembler.get_pages().get_superseded_pages(), []);
+        }
+    }
+}
+
+/// The fields of a displaced node that release 0.4.0 signs, inside those of its index's owner.
+#[derive(prost::Message)]
+struct EarlierMember {
+    #[prost(message, repeated, tag = "6")]
+    displaced: Vec<EarlierDisplacedNode>,
+}
+
+#[derive(prost::Message)]
+struct EarlierDisplacedNode {
+    #[prost(string, tag = "1")]
+    name: String,
+    #[prost(bytes = "bytes", repeated, tag = "2")]
+    keys: Vec<bytes::Bytes>,
+}
+
+#[test]
+fn period_that_a_pull_of_the_previous_release_has_left_to_the_owner_stays_in_force() {
+    let clash = Clash::create_with_unnamed_period("rover", [true, true]);
+    let MemberEntry { name, keys, .. } = clash.backup.get_manifest().members[CLASHING_NODE.index()].clone();
+    let mut manifest = clash.current.get_manifest().clone();
+    let owner = &mut manifest.members[CLASHING_NODE.index()];
+    owner.keys.insert(0, keys[0].clone());
+    owner.merge(&*EarlierMember { displaced: vec![EarlierDisplacedNode { name, keys }] }.encode_to_vec()).unwrap();
+    manifest.merge_manifest(clash.backup.get_manifest());
+    let expected = [(CLASHING_NODE, "rover".to_string(), PERIOD)];
+    assert_eq!(manifest.to_fleet().unwrap().retractions.contested_periods, expected);
+}
+
+#[test]
+fn published_node_keeps_its_index_against_an_abandoned_enrolment_of_an_early_release() {
+    for is_downgraded in [false, true] {
+        let mut clash = Clash::create_with_unnamed_period("rover", [true, is_downgraded]);
+        clash.backup.mark_published().unwrap();
+        let station = clash.merge_copies();
+        let name = &station.assembler.get_fleet().nodes[CLASHING_NODE.index()].name;
+        assert_eq!(name, "scout", "is_downgraded {is_downgraded}");
+    }
+}
+
+/// A known issue. A node in service and an old backup result in the same two pages, and there the earlier one must win.
+#[test]
+#[should_panic(expected = "the node in service has lost its index")]
+fn node_that_was_never_published_keeps_its_index_against_an_abandoned_enrolment() {
+    let fleet = Clash::create().merge_copies().assembler.get_fleet();
+    assert_eq!(fleet.nodes[CLASHING_NODE.index()].name, "scout", "the node in service has lost its index");
+}
+
+#[test]
+fn node_that_regains_its_index_keeps_its_cutoff_and_its_address() {
+    let mut clash = Clash::create();
+    let (_directory, mut other_copy) = copy_directory(clash.directories[1].path());
+    other_copy.replace_key("scout").unwrap();
+    clash.backup.set_address("scout", "127.0.0.1:77".parse().unwrap()).unwrap();
+    let (mut station, mut pulled, _, _directories) = clash.pull_backup();
+    pulled.revoke_node("scout", 0).unwrap();
+    apply_records(&mut station, &[pulled.list_records(), other_copy.list_records()].concat());
+    assert_eq!(list_retracted_sources(&station), ["scout"]);
+    let member = station.assembler.get_pages().to_manifest().unwrap().members.remove(CLASHING_NODE.index());
+    assert_eq!((&*member.name, &*member.address), ("scout", "127.0.0.1:77"));
 }
 
 #[test]

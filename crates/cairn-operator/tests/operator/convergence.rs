@@ -54,7 +54,8 @@ fn manifest_depends_only_on_the_set_of_pages_and_relayed_pages_restore_it() {
     let (base, mut operator) = create_fleet();
     operator.update_settings(&[], Some(&[])).unwrap();
     let first_pages = HeldPages::from_iter(operator.list_records());
-    for seed in 0..60 {
+    // In seed 11041, a node regains its index.
+    for seed in (0..60).chain([11041]) {
         let mut random = StdRng::seed_from_u64(seed);
         let mut copies = Vec::from_iter((0..2 + seed % 2).map(|_| copy_directory(base.path())));
         let mut records = operator.list_records();

@@ -25,9 +25,13 @@ impl Manifest {
         if !target.id.is_empty() {
             return format!("observation {}", hex::encode(&target.id));
         }
-        let listed_name = self.members.get(target.source as usize).map_or("an unknown node", |member| &member.name);
-        let source = if target.source_name.is_empty() { listed_name } else { &target.source_name };
-        format!("the captures of {source:?} from {} to {}", format_time(target.start_at), format_time(target.end_at))
+        let names = match (&*target.source_name, self.list_period_sources(target)) {
+            ("", names) if names.is_empty() => vec!["an unknown node"],
+            ("", names) => names,
+            (name, _) => vec![name],
+        };
+        let source = Vec::from_iter(names.iter().map(|name| format!("{name:?}"))).join(" or ");
+        format!("the captures of {source} from {} to {}", format_time(target.start_at), format_time(target.end_at))
     }
 
     fn list_setting_changes(&self, next: &Self, changes: &mut Vec<String>) {

@@ -2,15 +2,19 @@
 //!
 //! One of them keeps the index, and the other is *displaced*: it gets no more links. Its observations keep their aliases,
 //! and still verify under its own name and keys. Its retracted periods and its cutoff stay its own.
+//!
+//! Releases up to 0.3.0 name the source of a period only by its index, so such a period belongs to a node that one of them has
+//! enrolled. If the index has several of those, no page tells which. The period is then *ambiguous*, and retracts nothing.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use cairn_model::Timestamp;
-use cairn_model::fleet::{NodeId, Retractions};
+use cairn_model::fleet::{NodeId, Retractions, UnconfirmedSource};
 use prost::Message;
 
-use super::{Manifest, MemberEntry, RetractionTarget};
+use super::merge::Precedence;
+use super::{Manifest, MemberEntry, Publication, RetractionTarget};
 
 #[derive(Clone, PartialEq, Message)]
 pub struct DisplacedEntry {
@@ -21,6 +25,10 @@ pub struct DisplacedEntry {
     /// This and `revocation_number` are as in [`MemberEntry`].
     #[prost(int64, optional, tag = "3")]
     pub revoked_from: Option<Timestamp>,
+    /// The node's own keys and other values, except its revocation, because another page can return the index to it. It is
+    /// absent, and stays so, if release 0.4.0 has signed this entry: that pull has given the periods without a name to the owner.
+    #[prost(message, optional, boxed, tag = "4")]
+    values: Option<Box<MemberEntry>>,
     #[prost(uint64, tag = "15")]
     pub revocation_number: u64,
 }
@@ -44,27 +52,55 @@ impl MemberEntry {
         self.add_displaced(&previous);
     }
 
-    /// Adds `other`, which has this index, and the nodes that it has displaced, except those with this node's name.
+    /// Adds `other`, which has this index, and the nodes that it has displaced. If this node is among the latter, it takes their
+    /// later values instead.
     pub(super) fn add_displaced(&mut self, other: &Self) {
-        let own_keys = other.keys.iter().filter(|key| other.find_displaced_name(key).is_none());
         let Self { revoked_from, revocation_number, .. } = *other;
-        let own = DisplacedEntry {
-            name: other.name.clone(),
-            keys: own_keys.cloned().collect(),
-            revoked_from,
-            revocation_number,
+        let own_keys = other.keys.iter().filter(|key| other.find_displaced_name(key).is_none());
+        let (name, keys) = (other.name.clone(), Vec::from_iter(own_keys.cloned()));
+        let values = Self {
+            keys: keys.clone(),
+            displaced: Vec::new(),
+            revoked_from: None,
+            revocation_number: 0,
+            ..other.clone()
         };
-        for added in
-            other.displaced.iter().chain([&own]).filter(|entry| entry.name != self.name && !entry.keys.is_empty())
-        {
-            match self.displaced.iter_mut().find(|entry| entry.name == added.name) {
-                Some(entry) => entry.merge_entry(added),
-                None => self.displaced.push(added.clone()),
+        let own = DisplacedEntry { name, keys, revoked_from, revocation_number, values: Some(Box::new(values)) };
+        for added in other.displaced.iter().chain((own.name != self.name && !own.keys.is_empty()).then_some(&own)) {
+            if added.name == self.name {
+                self.restore_values(added);
+            } else if let Some(entry) = self.displaced.iter_mut().find(|entry| entry.name == added.name) {
+                entry.merge_entry(added);
+            } else {
+                self.displaced.push(added.clone());
             }
         }
     }
 
-    /// Adds `period` of the node `name`, which has or had this entry's `index`, to `retractions`. An empty `name` is the owner.
+    /// Merges `entry` if it is this node's, from a manifest in which the node is displaced.
+    fn restore_values(&mut self, entry: &DisplacedEntry) {
+        if entry.keys.iter().any(|key| self.keys.contains(key)) {
+            let DisplacedEntry { revoked_from, revocation_number, .. } = *entry;
+            let values = entry.values.as_deref().unwrap_or(self).clone();
+            self.merge_values(Self { revoked_from, revocation_number, ..values }, Precedence::Own);
+        }
+    }
+
+    /// Returns the nodes with this index that a period with `source_name` may belong to. There is at least one.
+    fn list_period_sources<'a>(&'a self, source_name: &'a str) -> Vec<&'a str> {
+        if !source_name.is_empty() {
+            return vec![if self.has_name(source_name) { &self.name } else { source_name }];
+        }
+        let has_no_state = |member: &Self| member.publication() == Publication::Unknown;
+        let displaced = self.displaced.iter().filter(|entry| entry.values.as_deref().is_some_and(has_no_state));
+        let mut names: Vec<_> = displaced.map(|entry| &*entry.name).filter(|name| !self.has_name(name)).collect();
+        if names.is_empty() || has_no_state(self) {
+            names.insert(0, &self.name);
+        }
+        names
+    }
+
+    /// Adds `period` of the node `name`, which has or had this entry's `index`, to `retractions`. `name` may be empty.
     pub(super) fn add_period(
         &self,
         index: NodeId,
@@ -72,7 +108,13 @@ impl MemberEntry {
         period: Range<Timestamp>,
         retractions: &mut Retractions,
     ) {
-        let is_owner = name.is_empty() || self.has_name(name);
+        let [name] = self.list_period_sources(name)[..] else {
+            // The period's observations stay listed, and may be false.
+            let source = UnconfirmedSource { node: index, contested_name: None, confirmed_id_prefixes: [].into() };
+            retractions.unconfirmed_sources.push(source);
+            return retractions.ambiguous_periods.push((index, period));
+        };
+        let is_owner = name == self.name;
         let names = self.displaced.iter().map(|entry| &entry.name).chain([&self.name]);
         if names.clone().all(|other| self.has_name(other)) {
             retractions.periods.extend(is_owner.then_some((index, period)));
@@ -89,6 +131,10 @@ impl DisplacedEntry {
         self.keys.extend(added_keys);
         (self.revocation_number, self.revoked_from) =
             (self.revocation_number, self.revoked_from).max((other.revocation_number, other.revoked_from));
+        match (&mut self.values, &other.values) {
+            (Some(values), Some(others)) => values.merge_values((**others).clone(), Precedence::Own),
+            _ => self.values = None,
+        }
     }
 }
 
@@ -115,6 +161,13 @@ impl Manifest {
             }
         }
         is_changed
+    }
+
+    /// Returns the name of the node that the period `target` belongs to, or several if it is ambiguous. Returns none for an id, or
+    /// for an index that the manifest lacks.
+    pub fn list_period_sources<'a>(&'a self, target: &'a RetractionTarget) -> Vec<&'a str> {
+        let member = self.members.get(target.source as usize).filter(|_| target.id.is_empty());
+        member.map_or_else(Vec::new, |member| member.list_period_sources(&target.source_name))
     }
 
     /// Returns whether `target` is a period of a node that has lost its index. It must not apply to the index's owner.

@@ -21,7 +21,7 @@ use crate::fleet::pages::{Section, get_page_index};
 /// Which of two different values wins if the first release has signed both, so that neither has a change number: that
 /// of the manifest being merged into, or the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Precedence {
+pub(super) enum Precedence {
     Own,
     Other,
 }
@@ -38,7 +38,6 @@ impl Precedence {
 ///
 /// A clash makes the merge of members depend on its inputs' order, and an entry that adds nothing today could tip a clash that
 /// appears later. So an entry is left out if one earlier entry has all that it adds, which no further page can change.
-/// The exception is a node that regains its index through a third copy, because a displaced entry keeps only keys and a cutoff.
 #[derive(Default)]
 pub struct MergedMembers(HashMap<usize, Vec<MemberEntry>>);
 
@@ -64,7 +63,7 @@ impl Manifest {
 
     /// Adds the entries and the later values of a superseded `page`, and returns whether there were any. Pages of members
     /// must be merged in the order of their indexes. Where both have given one node index to different nodes, a page of
-    /// members wins, unless its node [yields](Publication::yields_to).
+    /// members wins, unless its node [yields](MemberEntry::yields_to).
     pub(in crate::fleet) fn merge_page(&mut self, page: &Record, merged: &mut MergedMembers) -> Result<bool> {
         let precedence = Precedence::Own;
         Ok(match Section::from_key(page.key) {
@@ -211,20 +210,30 @@ impl MemberEntry {
 
     fn merge_entry(&mut self, other: Self, precedence: Precedence) -> bool {
         let previous = self.clone();
-        let has_all_keys = other.keys.iter().all(|key| self.keys.contains(key));
         if self.is_other_node(&other) {
             // Two nodes were enrolled with this index. A manifest that has the other's keys has already won.
-            let keeps_index = has_all_keys || other.publication().yields_to(self.publication());
+            let keeps_index = self.has_all_keys(&other) || other.yields_to(self);
             let loser = if keeps_index { other } else { std::mem::replace(self, other) };
             self.displace_node(loser);
             return *self != previous;
         }
         self.add_displaced(&other);
+        self.merge_values(other, precedence);
+        *self != previous
+    }
+
+    fn has_all_keys(&self, other: &Self) -> bool {
+        other.keys.iter().all(|key| self.keys.contains(key))
+    }
+
+    /// Takes the later values of `other`, which is an entry of the same node.
+    pub(super) fn merge_values(&mut self, other: Self, precedence: Precedence) {
         self.set_publication(self.publication().merge_state(other.publication()));
+        self.is_republished |= other.is_republished;
         self.merge_change_numbers(&other);
         let is_key_later = if self.key_number == 0 && other.key_number == 0 {
             // The first release only appends keys, so the longer list is the later one.
-            !has_all_keys
+            !self.has_all_keys(&other)
         } else {
             precedence.selects_other((self.key_number, self.keys.last()), (other.key_number, other.keys.last()))
         };
@@ -249,7 +258,6 @@ impl MemberEntry {
             self.revoked_from = other.revoked_from;
             self.revocation_number = other.revocation_number;
         }
-        *self != previous
     }
 
     /// Takes the numbers of the changes by which `other` has returned to this entry's values. Without them, a page with the

@@ -3,7 +3,7 @@
 //! Each signed change reaches the bundles at once, and can enter the fleet from there. If the operator's directory is then
 //! lost, its successor gives the same index to another node or kind. The one that was published is in service, and keeps it.
 
-use super::Manifest;
+use super::{Manifest, MemberEntry};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
 #[repr(i32)]
@@ -23,19 +23,31 @@ impl Publication {
     pub fn merge_state(self, other: Self) -> Self {
         if self == Self::Pending || other == Self::Published { other } else { self }
     }
+}
 
-    /// Returns whether an entry in this state loses its index to one in state `other`, whatever the versions of their pages.
-    pub fn yields_to(self, other: Self) -> bool {
-        self == Self::Pending && matches!(other, Self::Unknown | Self::Published)
+impl MemberEntry {
+    /// Returns whether this node loses its index to `other`, whatever the versions of their pages.
+    pub(super) fn yields_to(&self, other: &Self) -> bool {
+        match self.publication() {
+            Publication::Pending => matches!(other.publication(), Publication::Unknown | Publication::Published),
+            Publication::Unknown => {
+                !self.is_republished && (other.is_republished || other.publication() == Publication::Published)
+            }
+            Publication::Published | Publication::Unverified => false,
+        }
     }
 }
 
 impl Manifest {
-    /// Marks each pending node and kind as published, and returns whether there was any.
+    /// Marks each pending node and kind, and each node without a state, as published. Returns whether that is a change.
     pub fn mark_published(&mut self) -> bool {
+        let mut is_changed = false;
+        for member in self.members.iter_mut().filter(|member| member.publication() == Publication::Unknown) {
+            is_changed |= !std::mem::replace(&mut member.is_republished, true);
+        }
         let members = self.members.iter_mut().map(|member| &mut member.publication);
         let states = members.chain(self.settings.kinds.iter_mut().map(|kind| &mut kind.publication));
-        replace_pending(states, Publication::Published)
+        replace_pending(states, Publication::Published) || is_changed
     }
 
     /// Marks each pending node as [`Publication::Unverified`], and returns whether there was any.
