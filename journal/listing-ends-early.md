@@ -13,5 +13,6 @@ a request for one key shows whether it gives tokens; otherwise the listing is in
 **Rejected.** Listing each of the 256 prefixes costs 256 requests, and still trusts each end. Rewriting the responses needs an HTTP client and an XML parser of our own.
 
 **Test.** `paged_listing::tests` runs 160 combinations of server and keys: each is complete or fails. `listings.rs` covers a rebuild and a catch-up.
+`bucket_listing_is_incomplete` in `tests/cases` fails on 0.4.0 for each of the three causes.
 
 **Cost.** One more request per listing, and about 20 per invalid key. A server with neither tokens nor `start-after` no longer works, even for an archive of one page.

@@ -29,6 +29,8 @@ Linux 7.3, on a loop device whose backing file had no space left, and then had s
 | The index's log and database after a failed sync | See below | The writes are repeated |
 | The log at a start after a kill | SQLite recovered a failed commit from the cache | Reloaded from the disk |
 | `store.json`, `archive.json` and copied files after a failed sync | The next start saw the right bytes, and wrote nothing | Their pages are dropped |
+| An import's check of what the station already holds; a restored station's check of its earlier losses | Cache. An import exited with 0, and a reboot then gave 404, for a local and a packed copy | Disk. The import's download has `Cache-Control: no-cache`, which adds no request |
+| The copy of a pack from 0.4.0's `pack-links/` | A wrong read was copied into the archive, and the link removed | A read with the wrong hash is repeated from the disk |
 | Partial transfers | A failed sync already refused the range, and a start adopts partials through the same reads | Unchanged |
 
 **The index was a new find.** A station commits receptions without a sync. A failed sync drops those frames, SQLite repeats only its own transaction, and after a reboot the gap ends the log.
@@ -60,7 +62,11 @@ Real processes of the dev profile, alternated on a busy machine; medians in ms, 
 A second run of 30 starts gave 29 and 32 ms, and 28 and 30 ms without the zeros that follow small puts. The check and the rebuild of 0.4.0 read a warm cache.
 A start after a kill reads the log from the disk, which is up to 96 MiB on a station. A pack in a directory is now read from its disk after its upload and before its release; that was not measured.
 
-**Open.** A download is served from the cache while that verifies, so `cairn import` counts a payload as held whose disk copy has decayed since; the scrub finds that.
-A mapping of the index's log by another program defeats its reload.
+**Independent test.** A second model ran robots and stations on ext4 through 49 random sequences of puts, imports, intents, failing writes, evictions from the cache, kills and stops,
+and 24 aimed at failed checkpoints. No acknowledged write was gone after a remount, and no index was rebuilt. Five of them had the restart after a lost write.
+Three more sequences did not finish: one for its set-up, and two for [another bug](restart-discards-sigterm.md).
 
-**Tests.** `failed_sync_leaves_unwritten_pages`, `failed_sync_drops_index_log`, `wrong_read_stays_cached` and `cache_hides_damaged_disk` in `tests/cases` all fail on 0.4.0. The last also passes on Btrfs and with `data=journal`.
+**Open.** A mapping of the index's log by another program defeats its reload.
+
+**Tests.** `failed_sync_leaves_unwritten_pages`, `failed_sync_drops_index_log`, `wrong_read_stays_cached`, `import_trusts_page_cache` and `cache_hides_damaged_disk` in `tests/cases` all fail on 0.4.0. The last also passes on Btrfs and with `data=journal`.
+`wrong_read_enters_linked_pack` covers the links, and `read_error_frees_unindexed_put` a read error at each step of an adoption.

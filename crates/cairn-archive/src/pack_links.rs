@@ -3,12 +3,14 @@
 //! A link may be the only reachable copy of a pack. So the linked packs that the station's present location lacks are
 //! copied into it, and the links are removed once that location is confirmed.
 
-use std::fs;
+use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use blake3::Hash;
+use bytes::Bytes;
+use cairn_store::page_cache::read_from_disk;
 use cairn_store::{Store, StoredPack};
 
 use crate::archive::ArchiveSettings;
@@ -32,9 +34,13 @@ fn list_paths(directory: &Path) -> io::Result<Vec<PathBuf>> {
 
 /// The pack's first check in `target` writes its index, and indexes its records.
 fn copy_pack(path: &Path, hash: Hash, target: &Bucket, store: &Store) -> Result<()> {
-    let (name, bytes) = (format_pack_name(&hash), fs::read(path)?);
+    let (name, mut bytes) = (format_pack_name(&hash), Bytes::from(fs::read(path)?));
+    // The copy replaces the link, and no object is ever replaced, so one wrong read must not reach it.
+    if blake3::hash(&bytes) != hash {
+        bytes = read_from_disk(&File::open(path)?, 0..bytes.len() as u64)?;
+    }
     let (content_hash, size_bytes) = (blake3::hash(&bytes), bytes.len() as u64);
-    ensure!(create_and_verify(target, &name, bytes.into(), &content_hash)?, "the copy of {name} has other bytes");
+    ensure!(create_and_verify(target, &name, bytes, &content_hash)?, "the copy of {name} has other bytes");
     Ok(store.register_pack(StoredPack { hash, index_hash: StoredPack::NO_INDEX_HASH, size_bytes })?)
 }
 

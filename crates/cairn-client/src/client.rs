@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use reqwest::header::CONTENT_TYPE;
+use reqwest::header::{CACHE_CONTROL, CONTENT_TYPE};
 use reqwest::{Certificate, Method, RequestBuilder, StatusCode, Url};
 use serde::de::DeserializeOwned;
 
@@ -98,7 +98,19 @@ impl Client {
 
     /// Returns the payload after verifying it against `header.payload_hash`.
     pub async fn get_payload(&self, header: &Header) -> Result<Bytes, Error> {
-        let request = self.build_request(Method::GET, &["observations", &header.id, "payload"]);
+        self.download_payload(self.build_payload_request(header), header).await
+    }
+
+    /// As [`Self::get_payload`], but the node verifies its disk's copy, and not only that in its page cache.
+    pub async fn get_uncached_payload(&self, header: &Header) -> Result<Bytes, Error> {
+        self.download_payload(self.build_payload_request(header).header(CACHE_CONTROL, "no-cache"), header).await
+    }
+
+    fn build_payload_request(&self, header: &Header) -> RequestBuilder {
+        self.build_request(Method::GET, &["observations", &header.id, "payload"])
+    }
+
+    async fn download_payload(&self, request: RequestBuilder, header: &Header) -> Result<Bytes, Error> {
         let size_bytes = header.size_bytes.try_into().unwrap_or(usize::MAX);
         let (_, payload) = self.transport.send_transfer(request.build()?, None, size_bytes).await?;
         let actual = blake3::hash(&payload).to_string();

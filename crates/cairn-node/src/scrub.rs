@@ -105,11 +105,11 @@ pub async fn scrub_periodically(handle: NodeHandle, data_directory: PathBuf, sto
     }
 }
 
-/// Reads those of `aliases` that `store` holds. The store quarantines and reports each that is corrupt.
+/// Reads those of `aliases` that `store` holds from the disk. The store quarantines and reports each that is corrupt.
 pub fn verify_payloads(store: &Store, aliases: &AliasSet) -> Result<(), StoreError> {
     for item in store.load_items(aliases)? {
-        match store.open_payload(item.alias, 0..item.size_bytes).and_then(PayloadReader::verify_range) {
-            Ok(_) | Err(StoreError::NotHeld(_) | StoreError::Corrupt(_)) => {}
+        match store.open_payload(item.alias, 0..item.size_bytes).and_then(PayloadReader::verify_on_disk) {
+            Ok(()) | Err(StoreError::NotHeld(_) | StoreError::Corrupt(_)) => {}
             Err(error) => return Err(error),
         }
     }

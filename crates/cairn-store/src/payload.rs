@@ -148,6 +148,25 @@ impl PayloadReader {
         Ok(Self { unread_chunks, ..self })
     }
 
+    /// Keeps the page cache from hiding damage on the disk. It verifies a local record there, and fails as
+    /// [`Self::read_chunk`] does. Of a pack, it only drops the cached bytes, so that the next reads cost no second request.
+    pub fn revalidate_cache(mut self) -> Result<Self> {
+        let store = &self.store;
+        store.read_row(&mut self.row, |row, records| {
+            if row.is_packed() {
+                return store.open_pack(row.location.address).map(|pack| pack.drop_cached_bytes());
+            }
+            row.verify_on_disk(records)
+        })?;
+        Ok(self)
+    }
+
+    /// Verifies the range on the disk, and not only in the page cache.
+    pub fn verify_on_disk(self) -> Result<()> {
+        let reader = self.revalidate_cache()?;
+        if reader.is_packed() { reader.verify_range().map(drop) } else { Ok(()) }
+    }
+
     /// Reads at least `min_bytes`, or all that remain.
     pub fn read_block(&mut self, min_bytes: usize) -> Result<Vec<u8>> {
         let mut bytes = Vec::with_capacity(self.range.len().min(min_bytes));
@@ -183,13 +202,7 @@ impl Store {
 
     /// Returns whether the disk, and not only the page cache, has an intact copy of `id`. A corrupt one is quarantined.
     pub fn has_intact_copy(&self, id: ObservationId) -> Result<bool> {
-        let verify_copy = |mut reader: PayloadReader| {
-            if reader.is_packed() {
-                return reader.verify_range().map(drop);
-            }
-            self.read_row(&mut reader.row, PayloadRow::verify_on_disk)
-        };
-        match self.read_first_intact(id, verify_copy) {
+        match self.read_first_intact(id, PayloadReader::verify_on_disk) {
             Err(StoreError::Corrupt(_)) => Ok(false),
             result => Ok(result?.is_some()),
         }

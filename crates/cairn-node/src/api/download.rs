@@ -17,7 +17,7 @@ use bytes::Bytes;
 use cairn_model::envelope::Envelope;
 use cairn_store::{PayloadReader, Store, StoreError};
 use futures_util::{StreamExt, stream};
-use headers::{ETag, HeaderMapExt, IfMatch, IfNoneMatch, IfRange};
+use headers::{CacheControl, ETag, HeaderMapExt, IfMatch, IfNoneMatch, IfRange};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use self::streamed::StreamedPayload;
@@ -62,7 +62,8 @@ impl DownloadBuffers {
 
 /// Get an observation's verified payload
 ///
-/// Takes one `Range` of bytes, and the conditions `If-Range`, `If-None-Match` and `If-Match`.
+/// Takes one `Range` of bytes, and the conditions `If-Range`, `If-None-Match` and `If-Match`. With
+/// `Cache-Control: no-cache`, the node verifies its disk's copy, and not only that in its page cache.
 #[utoipa::path(get, path = "/v1/observations/{id}/payload", params(("id" = String, Path)),
     responses((status = 200, description = "`ETag` is the payload hash",
                content((Payload = "application/octet-stream"), (Payload = "*/*"))),
@@ -119,7 +120,10 @@ fn describe_payload(envelope: &Envelope, etag: &ETag) -> impl axum::response::In
 }
 
 impl Download {
-    fn build_response(&self, reader: PayloadReader) -> Result<Response, StoreError> {
+    fn build_response(&self, mut reader: PayloadReader) -> Result<Response, StoreError> {
+        if self.headers.typed_get::<CacheControl>().is_some_and(|control| control.no_cache()) {
+            reader = reader.revalidate_cache()?;
+        }
         let stored = reader.envelope().header();
         let size_bytes = stored.size_bytes;
         let etag: ETag =

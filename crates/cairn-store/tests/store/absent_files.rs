@@ -126,6 +126,12 @@ fn one_wrong_read_frees_no_copy_when_the_quarantine_is_full() {
     store.retry_retained_records().unwrap();
     check_samples(&store, 0..1);
     assert_eq!(disk.notices.try_iter().count(), 0);
+
+    // The repeated read is wrong too, and only the confirmation is right.
+    (0..2).for_each(|_| sender.send(()).unwrap());
+    check_sample(&store, &create_sample(0)).unwrap_err();
+    store.retry_retained_records().unwrap();
+    check_samples(&store, 0..1);
 }
 
 /// Returns the number of whole records, and of reports of damage.

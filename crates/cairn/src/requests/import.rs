@@ -360,9 +360,9 @@ async fn offer_manifest(client: &Client, mut pages: HeldPages) -> Result<()> {
     Ok(())
 }
 
-/// Returns whether the station serves the payload. Its index alone may list a copy that is damaged or gone.
+/// Returns whether the station's disk has the payload. Its index and its page cache may have a copy that is damaged or gone.
 async fn is_held(client: &Client, id: &str) -> Result<bool> {
-    match async { client.get_payload(&client.get_observation(id).await?.header).await }.await {
+    match async { client.get_uncached_payload(&client.get_observation(id).await?.header).await }.await {
         Err(error) if error.get_status() == Some(404) => Ok(false),
         result => Ok(result.map(|_| true)?),
     }
