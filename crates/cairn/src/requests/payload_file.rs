@@ -9,7 +9,7 @@ use std::io::{self, Read};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::thread;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use rustix::fs::{OFlags, fcntl_getfl, fstatfs};
@@ -17,6 +17,8 @@ use rustix::fs::{OFlags, fcntl_getfl, fstatfs};
 const SETTLING_TIME: Duration = Duration::from_millis(500);
 /// For a file of which Linux does not tell whether it is open for writing.
 const LONG_SETTLING_TIME: Duration = Duration::from_secs(2);
+/// FAT rounds times down to this, and ext4 with small inodes to half of it.
+const COARSE_TIME_RESOLUTION: Duration = Duration::from_secs(2);
 /// NFS, SMB2 and CIFS refuse a lease whenever the server has delegated none.
 const NETWORK_FILE_SYSTEM_TYPES: [u32; 3] = [0x6969, 0xFE53_4D42, 0xFF53_4D42];
 
@@ -39,11 +41,18 @@ fn has_writer(file: &File) -> io::Result<Option<bool>> {
     Ok((io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock).then_some(true))
 }
 
+/// Returns how long the file has certainly been unchanged. A writer can set `mtime`, but not `ctime`.
+fn compute_min_age(metadata: &Metadata) -> Duration {
+    let changed_at = UNIX_EPOCH + Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
+    let resolution = if metadata.ctime_nsec() == 0 { COARSE_TIME_RESOLUTION } else { Duration::ZERO };
+    changed_at.elapsed().unwrap_or_default().saturating_sub(resolution)
+}
+
 /// Returns the rest of `file`, and when that was last modified. It reads a pipe to its end.
 pub fn read_finished_file(mut file: File) -> Result<(Vec<u8>, SystemTime)> {
     let (initial, mut payload) = (file.metadata()?, Vec::new());
     if initial.is_file() {
-        let age = initial.modified()?.elapsed().unwrap_or_default();
+        let age = compute_min_age(&initial);
         thread::sleep(match has_writer(&file)? {
             Some(false) => SETTLING_TIME.saturating_sub(age),
             // The writer may be about to close it.

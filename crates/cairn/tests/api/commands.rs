@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::Write;
 use std::process::Command;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use cairn_node::config::Scope;
 use serde_json::{Value, json};
@@ -36,16 +36,23 @@ fn put_refuses_a_file_until_its_writer_has_finished() {
     assert!(run_cairn(&node, put).unwrap_err().contains("open for writing"));
     drop(paused_writer);
 
-    let append_byte = || File::options().append(true).open(&path).unwrap().write_all(b".").unwrap();
-    append_byte();
-    thread::scope(|scope| {
-        let put_thread = scope.spawn(|| run_cairn(&node, put));
-        while !put_thread.is_finished() {
-            append_byte();
-            thread::sleep(Duration::from_millis(20));
-        }
-        assert!(put_thread.join().unwrap().unwrap_err().contains("repeat the put"));
-    });
+    // A writer may set the modification time to that of the capture.
+    for modified_at in [None, Some(SystemTime::now() - Duration::from_secs(60))] {
+        let append_byte = || {
+            let mut file = File::options().append(true).open(&path).unwrap();
+            file.write_all(b".").unwrap();
+            modified_at.into_iter().for_each(|time| file.set_modified(time).unwrap());
+        };
+        append_byte();
+        thread::scope(|scope| {
+            let put_thread = scope.spawn(|| run_cairn(&node, put));
+            while !put_thread.is_finished() {
+                append_byte();
+                thread::sleep(Duration::from_millis(20));
+            }
+            assert!(put_thread.join().unwrap().unwrap_err().contains("repeat the put"));
+        });
+    }
     assert_eq!(run_for_json(&node, "status")["backlog"]["count"], 0);
 
     let id = run_cairn(&node, put).unwrap();
