@@ -15,7 +15,12 @@ A station that has freed nothing changes to the volume once that is mounted, and
 An empty `packs` before the first claim also confirms, as 0.4.0's manual asked for it. A station makes that directory only after its claim, so it cannot confirm itself.
 Refusing an unconfirmed directory was rejected: an upgrade would stop the packing, and a pack is a second copy meanwhile.
 
+**A new volume.** Our first version changed only to a volume with a claim. A second model started a new station before its first mount: the empty volume was then a lasting outage,
+and `cairn archive confirm`, which the status had asked for, failed. A station that has freed nothing now claims an unused directory once that command has confirmed it.
+An empty `packs` does not suffice there: a script that creates it at each boot would turn every unmount into a confirmed archive.
+
 **Cost.** Each existing directory needs one command, and until then the station's disk fills. Each release takes three more requests to a directory. 0.4.0 changed to a larger archive by itself; a station that has freed copies
 into a mount point now needs `declare-lost`, after which it copies its `pack-links/`. Those are kept until the location is confirmed, and are now copied even if the pack has no other name, because that may be its last copy.
 
-**Limit.** An operator who confirms an empty mount point needs `cairn import`.
+**Limit.** An operator who confirms an empty mount point needs `cairn import`. While a station has freed nothing and its mount point has an earlier claim, it follows each mount and unmount,
+as 0.4.0 did. Thirty of those lost no payload, but wrote the packs again, and counted 88 as damaged.

@@ -153,7 +153,7 @@ impl Archive {
 
     /// Lets the station free local copies into the archive that is at its location now.
     pub fn record_confirmation(&self) -> Result<()> {
-        self.reader.record_confirmation()
+        self.reader.record_confirmation(&self.store)
     }
 
     /// Notices an outage and its end while the thread that calls [`Self::connect_location`] has been busy for `interval`.

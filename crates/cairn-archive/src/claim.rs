@@ -139,6 +139,28 @@ fn write_claim(bucket: &Bucket, owner: &Owner, claim_id: &str) -> Result<Connect
     connection.confirm_location(bucket).map(|()| connection)
 }
 
+/// Returns whether the station has indexed all of its archive, and has a local copy of every payload in it.
+fn can_change_archive(state: &ArchiveState) -> bool {
+    state.is_synchronized && state.packed_count == 0
+}
+
+/// Returns whether `bucket` is an unused directory, which the station claims in place of its archive once it is confirmed.
+pub fn is_new_volume(bucket: &Bucket, store: &Store) -> Result<bool, ClaimError> {
+    Ok(matches!(bucket.get_location(), Location::Directory(_))
+        && can_change_archive(&store.read_archive_state()?)
+        && read_claim(bucket)?.is_none()
+        && !has_packs(bucket)?)
+}
+
+fn claim_new_archive(bucket: &Bucket, owner: &Owner, is_known: bool) -> Result<Connection, ClaimError> {
+    check_unclaimed(bucket, is_known)?;
+    // A station creates that directory only after its claim, so this one is the operator's.
+    if bucket.has_subdirectory(PACK_DIRECTORY)? && !has_packs(bucket)? {
+        write_confirmation(bucket).map_err(|error| convert_write_error(bucket, error))?;
+    }
+    write_claim(bucket, owner, &format!("{:032x}", rand::random::<u128>()))
+}
+
 /// Claims the location, or checks that it is `owner`'s and is the archive of `binding`, the station's previous one. At
 /// a new location, it also checks the permissions to list and write.
 pub fn connect_location(
@@ -156,19 +178,12 @@ pub fn connect_location(
         (Ok(Some(claim)), _) => {
             check_claim(&claim, owner)?;
             // A station that has claimed an empty mount point has freed nothing, and changes to the volume on top of it.
-            if expected_id.is_some_and(|id| id != claim.id) && !(state.is_synchronized && state.packed_count == 0) {
+            if expected_id.is_some_and(|id| id != claim.id) && !can_change_archive(&state) {
                 return Err(describe_wrong_archive(binding));
             }
             if is_known { Connection::new(bucket, &claim.id) } else { write_claim(bucket, owner, &claim.id)? }
         }
-        (Ok(None), None) => {
-            check_unclaimed(bucket, is_known)?;
-            // A station creates that directory only after its claim, so this one is the operator's.
-            if bucket.has_subdirectory(PACK_DIRECTORY)? && !has_packs(bucket)? {
-                write_confirmation(bucket).map_err(|error| convert_write_error(bucket, error))?;
-            }
-            write_claim(bucket, owner, &format!("{:032x}", rand::random::<u128>()))?
-        }
+        (Ok(None), None) => claim_new_archive(bucket, owner, is_known)?,
         (Ok(None), Some(id)) => match find_listed_pack(bucket, store)? {
             Some(pack_name) => {
                 write_claim(bucket, owner, id).unwrap_or_else(|error| substitute_claim(bucket, id, pack_name, &error))
@@ -180,7 +195,16 @@ pub fn connect_location(
             {
                 write_claim(bucket, owner, id)?
             }
-            None => return Err(describe_missing_claim()),
+            None if !can_change_archive(&state) || matches!(bucket.get_location(), Location::S3 { .. }) => {
+                return Err(describe_missing_claim());
+            }
+            // Only the operator can tell a new volume from the mount point of the previous one. An empty `packs` does not
+            // suffice here, because a script may create it at each boot.
+            None if has_confirmation(bucket)? => claim_new_archive(bucket, owner, is_known)?,
+            None => {
+                let advice = "if a new volume is mounted there, run `cairn archive confirm`";
+                return Err(ClaimError::Outage(format!("{}; {advice}", describe_missing_claim())));
+            }
         },
         (Err(error), Some(id)) if is_known => match find_listed_pack(bucket, store) {
             Ok(Some(pack_name)) => substitute_claim(bucket, id, pack_name, &error),

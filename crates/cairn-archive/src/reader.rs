@@ -7,11 +7,11 @@ use std::time::{Duration, Instant};
 
 use blake3::Hash;
 use bytes::Bytes;
-use cairn_store::{PackReader, StoredPack};
+use cairn_store::{PackReader, Store, StoredPack};
 use parking_lot::Mutex;
 
 use crate::bucket::{Bucket, BucketError};
-use crate::claim::{ClaimError, Connection};
+use crate::claim::{ClaimError, Connection, is_new_volume};
 use crate::confirmation::write_confirmation;
 use crate::objects::format_pack_name;
 
@@ -94,9 +94,15 @@ impl BucketReader {
         self.connection.lock().as_ref().is_some_and(|connection| !connection.is_confirmed)
     }
 
-    /// Writes the operator's confirmation. It fails unless the location has the claim that the station is connected to.
-    pub fn record_confirmation(&self) -> anyhow::Result<()> {
-        write_confirmation(&self.open_for_writing()?)?;
+    /// Writes the operator's confirmation. It fails unless the location has the claim that the station is connected to, or
+    /// is a new volume, which the next attempt to connect claims.
+    pub fn record_confirmation(&self, store: &Store) -> anyhow::Result<()> {
+        let bucket = self.bucket.pin_directory()?;
+        if is_new_volume(&bucket, store)? {
+            return Ok(write_confirmation(&bucket)?);
+        }
+        self.confirm_bucket(&bucket)?;
+        write_confirmation(&bucket)?;
         self.connection.lock().iter_mut().for_each(|connection| connection.is_confirmed = true);
         Ok(())
     }

@@ -10,7 +10,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
-use cairn_store::Planning;
+use cairn_store::{Planning, Store};
 use parking_lot::Mutex;
 
 use crate::archive::{Archive, ArchiveSettings};
@@ -89,8 +89,8 @@ impl ArchiveControl {
     }
 
     /// See [`Archive::record_confirmation`].
-    pub fn record_confirmation(&self) -> Result<()> {
-        self.reader.record_confirmation()
+    pub fn record_confirmation(&self, store: &Store) -> Result<()> {
+        self.reader.record_confirmation(store)
     }
 
     /// Schedules [`Archive::declare_loss`], durably. It waits for the local disk.
@@ -124,7 +124,7 @@ struct Shared {
     control: Arc<ArchiveControl>,
     /// The state machine knows of the adopted packs only after the restart.
     is_restart_requested: AtomicBool,
-    /// The last argument of [`cairn_store::Store::announce_unindexed_packs`].
+    /// The last argument of [`Store::announce_unindexed_packs`].
     has_unindexed_packs: Mutex<Option<bool>>,
 }
 

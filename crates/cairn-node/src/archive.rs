@@ -61,7 +61,7 @@ pub(crate) trait ArchiveHandle: Send + Sync {
     fn get_scrub_period(&self) -> Duration;
     fn needs_confirmation(&self) -> bool;
     /// Waits for the object store.
-    fn record_confirmation(&self) -> Result<()>;
+    fn record_confirmation(&self, store: &Store) -> Result<()>;
     /// Waits for the local disk.
     fn declare_loss(&self);
 }

@@ -97,6 +97,40 @@ fn a_mount_hides_no_payload_of_a_running_or_stopped_station() {
 }
 
 #[test]
+fn a_station_changes_to_a_new_volume_once_that_is_confirmed() {
+    for (is_stopped, has_pack_directory) in [(false, false), (false, true), (true, false), (true, true)] {
+        let machine = Machine::new();
+        fs::remove_dir_all(machine.get_path("volume")).unwrap();
+        fs::create_dir_all(machine.get_path(if has_pack_directory { "volume/packs" } else { "volume" })).unwrap();
+        let mut station = machine.start_station();
+        station.pack_separately(3..5);
+        machine.set_mounted(true);
+        if is_stopped {
+            drop(station);
+            station = machine.start_station();
+        }
+        // It may as well be the mount point of the station's previous directory.
+        let error = station.connect_archive().unwrap_err();
+        assert_eq!(fs::read_dir(&machine.mount_point).unwrap().count(), usize::from(has_pack_directory));
+        station.archive.record_confirmation().unwrap();
+        assert!(error.to_string().contains("cairn archive confirm"), "{error}");
+        station.connect_archive().unwrap();
+        station.verify_packs().unwrap();
+        station.pack_everything();
+        station.check_samples(3..5);
+        assert_eq!((count_packed(&station), list_corrupted(&machine.disk)), (2, vec![]));
+
+        // Nothing replaces a directory that has the only copies.
+        machine.set_mounted(false);
+        fs::remove_dir_all(&machine.mount_point).unwrap();
+        fs::create_dir_all(machine.mount_point.join("packs")).unwrap();
+        station.connect_archive().unwrap_err();
+        station.archive.record_confirmation().unwrap_err();
+        assert_eq!(fs::read_dir(&machine.mount_point).unwrap().count(), 1);
+    }
+}
+
+#[test]
 fn a_confirmation_outlasts_the_disk_and_no_restart_gives_one() {
     let mut machine = Machine::new();
     machine.start_station().pack_separately([3]);

@@ -72,7 +72,7 @@ pub async fn verify_archive(api: Api) -> ApiResult<StatusCode> {
 #[utoipa::path(post, path = "/v1/admin/archive/confirm", responses((status = 204, description = "Confirmed")))]
 pub async fn confirm_archive(api: Api) -> ApiResult<StatusCode> {
     let archive = get_archive(&api)?.clone();
-    let result = api.node.run_on_store(move |_| archive.record_confirmation()).await?;
+    let result = api.node.run_on_store(move |store| archive.record_confirmation(store)).await?;
     result.map_err(|error| ApiError::new(StatusCode::CONFLICT, format!("cannot confirm the archive: {error:#}")))?;
     Ok(StatusCode::NO_CONTENT)
 }

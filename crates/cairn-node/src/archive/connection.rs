@@ -10,7 +10,7 @@ use cairn_archive::{
     Archive, ArchiveControl, ArchiveSettings, ArchiveWorker, Bucket, ClaimError, Location, ManifestFile, NodeCallbacks,
     Owner, check_location,
 };
-use cairn_store::{ArchiveState, Notice, StoreConfig};
+use cairn_store::{ArchiveState, Notice, Store, StoreConfig};
 
 use super::{ArchiveConfig, ArchiveContext, ArchiveHandle, OpenedStore, open_with_manifest};
 use crate::Snapshot;
@@ -39,8 +39,8 @@ impl ArchiveHandle for ArchiveControl {
         self.needs_confirmation()
     }
 
-    fn record_confirmation(&self) -> Result<()> {
-        self.record_confirmation()
+    fn record_confirmation(&self, store: &Store) -> Result<()> {
+        self.record_confirmation(store)
     }
 
     fn declare_loss(&self) {
