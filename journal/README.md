@@ -391,6 +391,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A put that was repeated after its eviction counted twice](repeated-put-counts-twice.md)
 - [A node whose executable was replaced could not restart itself](replaced-executable-prevents-restart.md)
 - [One key in `properties` made answers unreadable for the Rust client](reserved-key-breaks-answers.md)
+- [A node that was restarting itself ignored SIGTERM](restart-discards-sigterm.md)
 - [A robot that restarted after each pass never finished a large upload](restart-forgets-acknowledged-ranges.md)
 - [A restart made a station forget what it had lost](restart-forgets-missing-observation.md)
 - [A restarted station forgot which old headers it had left out](restart-forgets-omitted-history.md)

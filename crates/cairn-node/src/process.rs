@@ -106,11 +106,19 @@ async fn serve_requests(bundle: Bundle, exits_on_stdin_close: bool) -> Result<St
     let (stop_server, server_stopped) = oneshot::channel::<()>();
     let serving = tokio::spawn(server.serve(listener, async { drop(server_stopped.await) }));
     let cause = tokio::select! {
+        biased;
         _ = terminate.recv() => StopCause::Signal,
         _ = interrupt.recv() => StopCause::Signal,
         () = wait_for_stdin_close(), if exits_on_stdin_close => StopCause::StdinClosed,
         () = daemon.wait_for_restart_request() => StopCause::RestartRequested,
     };
+    if cause == StopCause::RestartRequested {
+        // The handlers would discard a signal that arrives before the new program runs.
+        for number in [libc::SIGTERM, libc::SIGINT] {
+            // SAFETY: the call installs no handler.
+            unsafe { libc::signal(number, libc::SIG_DFL) };
+        }
+    }
     tracing::info!(?cause, "stopping");
     drop(stop_server);
     let _ = tokio::time::timeout(DRAIN_TIMEOUT, serving).await;
