@@ -130,6 +130,7 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 Each says who found it, how it showed, its cause, its fix and its test. The testers, reviewers and developers are models.
 
 - [Abandoned dials jammed a slow link for good](abandoned-dials-jam-slow-link.md)
+- [An abandoned enrolment of 0.3.0 locked out a published robot](abandoned-enrolment-displaces-published-node.md)
 - [An accelerated cluster of 100 robots missed the 20 s](accelerated-cluster-misses-first-payloads.md)
 - [An old backup hid the number of a readmission](backup-hides-readmission.md)
 - [A revocation from a backup reverted the areas](backup-reverts-areas.md)
@@ -261,6 +262,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [An import took a diverged manifest for an older one](import-ignores-diverged-manifest.md)
 - [Without an index, an import did not ask for a station's archive](import-omits-packs-without-index.md)
 - [A bucket's listing ended early, timed out, or failed for one key](listing-ends-early.md)
+- [One root without its pages stopped every station's claims](partial-root-stops-claims.md)
 - [`cairn put` stored the start of a growing file](put-stores-unfinished-file.md)
 - [An import failed for a record that its source had replaced](import-reports-replaced-record.md)
 - [An import trusted the index of an interrupted copy](import-trusts-interrupted-copy.md)
@@ -380,6 +382,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [Four refused pack names stopped all uploads](refused-names-block-uploads.md)
 - [A node refused the only peers that had the manifest which admits them](refused-peer-has-later-manifest.md)
 - [A refused download budget or position took effect](refused-setting-takes-effect.md)
+- [A node that regained its index lost its revocation](regained-index-loses-values.md)
 - [A relayed page of an abandoned directory locked a robot out of a node of 0.3.0](relayed-page-displaces-on-previous-release.md)
 - [0.3.0 against 0.2.0 and the baseline](release-comparison.md)
 - [Local copies were freed during an outage, and their receipts counted](release-during-outage.md)
@@ -491,6 +494,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A station that awaits an unlisted peer still gave claims](unlisted-peer-leaves-claims-on.md)
 - [One failed request to an unlisted peer kept a station catching up until its restart](unlisted-peer-prolongs-catching-up.md)
 - [A pack below the mount point](unmount-during-upload.md)
+- [A period that 0.3.0 had retracted hid the hazards of the index's winner](unnamed-period-hides-winner.md)
 - [A robot that was never published enrolled itself, and locked out one in service](unpublished-robot-enrols-itself.md)
 - [An unquoted hexadecimal secret was logged in decimal](unquoted-secret-is-logged-in-decimal.md)
 - [A station that had not read its archive passed as whole](unread-archive-passes-as-whole.md)
