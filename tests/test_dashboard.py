@@ -121,6 +121,10 @@ def test_pending_headers_completeness_and_corrections_are_shown(page: Page, stat
         answer["pending"] = [answer["features"].pop()]
         answer["coverage"][answer["pending"][0]["properties"]["kind"]]["pending_count"] = 1
         answer["features"][0]["properties"]["superseded_by"] = ["abc"]
+        answer["pending"][0]["properties"].update(is_unconfirmed=True, has_unknown_corrections=True)
+        # A station's own claim can be a minute or two old.
+        for coverage in answer["coverage"].values():
+            coverage["complete_through"] = coverage["complete_through"] and answer["answered_at"]
         answer["coverage"]["thaw_hole"].update(complete_since="2027-06-23T00:00:00Z", lacks_history=True)
         answer["coverage"]["thaw_hole"]["known"].update(size_bytes=9000, on_board_bytes=4000, value=8, on_board_value=6)
 
@@ -133,6 +137,8 @@ def test_pending_headers_completeness_and_corrections_are_shown(page: Page, stat
     expect(page.locator("#pending").get_by_title("Download")).to_have_count(0)
     expect(page.locator("#map-observations .pending")).to_have_count(1)
     expect(page.locator("#on-board .warning")).to_have_text("Superseded by abc")
+    expected_warnings = ["Unconfirmed, from a revoked robot", "May have unknown corrections"]
+    expect(page.locator("#pending .warning")).to_have_text(expected_warnings)
     expect(page.get_by_title("At south").first).to_have_text("0 s ago")
     expect(page.locator("#coverage")).to_contain_text("Not on board: 5 kB, with 25.0% of the known value")
     expect(page.locator("#answer")).to_contain_text(re.compile(r"Estimated recall: \d"))
