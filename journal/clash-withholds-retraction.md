@@ -13,3 +13,5 @@ A page of a revocation had the fault that the withholding prevents. It has its o
 **Tests.** In `cairn-operator/tests/operator/backups.rs`: `clash_withholds_no_change_of_another_page`, `period_that_names_its_source_only_by_a_contested_index_is_not_relayed` and `page_of_a_revocation_takes_no_index_from_another_node`. On real processes: `tests/cases/index_clash_withholds_retraction.py`.
 
 **Cost.** The other pages travel on every link until the operator has pulled and published.
+
+**Superseded.** The withholding and its tests are gone: [every needed page is relayed](manifest-as-function-of-pages.md).

@@ -1,6 +1,6 @@
 # A node that regained its index lost its revocation
 
-The property test of [the merge](manifest-as-function-of-pages.md) lost an address in 1 of 15,000 histories. A tester, a model, found that a revocation went the same way.
+The property test of [the merge](manifest-as-function-of-pages.md) lost an address in 1 of 15,000 histories. A tester, a model, found that a revocation went the same way, also on real processes of 0.4.0.
 
 **How it showed.** A pull displaced `scout`, and the operator revoked it. A page of another copy of the directory, which had replaced its key, returned the index to `scout`, without the revocation and with an old address.
 

@@ -11,3 +11,5 @@ Found by a tester of the fix for [unpublished robots](unpublished-robot-enrols-i
 **Test.** `page_with_a_yielding_entry_is_relayed_behind_its_current_version` in `cairn-operator/tests/operator/backups.rs`.
 
 **Cost.** Up to 9 KB more per such page and link, until the operator has pulled and published.
+
+**Superseded.** The order and its test are gone, because nodes no longer link with 0.3.0.

@@ -18,3 +18,5 @@ and a kind, which renumbered the kinds beside robots of 0.3.0. `tests/cases/unpu
 **Tests.** `superseded_page_is_sent_once_on_every_link_ahead_of_the_announcement`, `lower_version_of_a_page_reaches_the_driver_if_it_is_authentic`, `relayed_pages_give_a_node_every_change_that_it_has_missed`, `page_that_would_displace_a_node_or_kind_is_not_relayed`, and `tests/cases/old_backup_undoes_retraction.py`.
 
 **Cost.** About 9 KB per such page on every link, in each direction, until the operator has pulled and published. A change that only one installed bundle has reaches the fleet also if its version is the lower one. Nodes of 0.3.0 neither take nor relay these pages.
+
+**Superseded.** The withholding of clashing pages and its test are gone: [every needed page is relayed](manifest-as-function-of-pages.md).

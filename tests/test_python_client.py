@@ -48,6 +48,10 @@ def test_equivalent_puts_store_one_observation(robot: Client) -> None:
     assert robot.get_explanation(first.id).storage_class == "custody"
 
 
+def test_answer_states_the_number_of_the_manifest(robot: Client) -> None:
+    assert robot.query_area("alder").manifest_number == robot.get_status().manifest_number > 0
+
+
 def test_an_intent_brings_another_robots_observations(endpoints: dict[str, Endpoint], captures: list[Capture]) -> None:
     client, expected = endpoints["rover"].create_client(), captures[-1]
     assert expected.source != "rover"
