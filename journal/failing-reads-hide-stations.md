@@ -11,3 +11,6 @@ Found by the fault search, in the simulator, in its first 300 seeds with faults 
 **Test.** `station_whose_reads_fail_lists_no_neighbor_until_they_work`, and the regression `9-unreadable-middle-station`.
 
 **Cost.** By reading: one failed read makes the neighbours compare holdings, and may start relaying for 5 minutes.
+
+**It missed failed reads of the index** (seed 7503555). A comparison of holdings reads the items before any payload, so a station whose disk failed altogether never got as far as a transfer, and its peer, which had lost files, stayed supplied in the others' view.
+Those reads now count too. The regression is `7503555-peer-cannot-read-its-index`.

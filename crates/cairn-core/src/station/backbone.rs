@@ -60,6 +60,8 @@ pub struct LinkLoad {
     pub backlog_ms: f64,
     /// Whether it has further payloads that are not yet in its queue.
     pub has_unloaded: bool,
+    /// Whether the index could not be read for some of those.
+    pub has_failed_read: bool,
     /// The number of stations whose uploads it carries.
     pub source_count: usize,
 }
@@ -149,6 +151,7 @@ impl Backbone {
             let is_slow = !is_ample && has_backlog;
             let max_lag_ms = if link.is_lagging { MAX_LAG_MS / 6.0 } else { MAX_LAG_MS };
             let is_lagging = load.rate < max_lagging_rate && load.backlog_ms - min_backlog_ms > max_lag_ms;
+            link.read_failed_at = load.has_failed_read.then_some(now).or(link.read_failed_at);
             link.read_failed_at.take_if(|time| has_elapsed(now, *time, READ_FAILURE_HOLD_MS));
             let is_failing = link.read_failed_at.is_some();
             has_changed |= (is_slow, is_lagging, is_failing) != (link.is_slow, link.is_lagging, link.is_failing);
@@ -320,6 +323,7 @@ mod tests {
             archive_bytes: waiting_bytes,
             backlog_ms: backlog_cycles * CYCLE_MS as f64,
             has_unloaded: false,
+            has_failed_read: false,
             source_count: 1,
         }
     }

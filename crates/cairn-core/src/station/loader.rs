@@ -117,6 +117,13 @@ impl Loader {
             || matches!(self.pending, Some((LoadPurpose::Link(reader, _), _)) if reader == peer)
     }
 
+    /// Returns whether the items of some payloads for `peer` could not be read, and await their retry.
+    pub fn has_failed_read(&self, peer: NodeId) -> bool {
+        self.failed.iter().any(|(purpose, aliases)| {
+            matches!(purpose, LoadPurpose::Link(reader, _) if *reader == peer) && !aliases.is_empty()
+        })
+    }
+
     pub fn add_spare(&mut self, peer: NodeId, aliases: &AliasSet) {
         let backlog = self.backlogs.entry(peer).or_default();
         backlog.unloaded.insert_all(aliases);

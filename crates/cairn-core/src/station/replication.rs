@@ -151,6 +151,7 @@ pub fn list_link_loads(links: &LinkTable, loader: &Loader, topology: &Topology, 
         archive_bytes: link.queue().get_waiting_class_bytes(TransferClass::Archive),
         backlog_ms: link.scheduler().compute_backlog_ms(now),
         source_count: topology.count_sources(link.peer()),
+        has_failed_read: loader.has_failed_read(link.peer()),
         has_unloaded: loader.has_unloaded(link.peer()),
     };
     links.iter().filter(|link| link.is_backbone()).map(to_load).collect()

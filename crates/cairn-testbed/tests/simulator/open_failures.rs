@@ -44,13 +44,6 @@ fn saved_observations_reach_every_running_station_after_permanent_faults() {
 }
 
 #[test]
-#[should_panic(expected = "a station does not recover what it has lost")]
-fn station_recovers_through_satellites_if_its_only_terrestrial_peer_cannot_read() {
-    let violation = find_violation("unrecovered", "not recovered at a station");
-    assert!(violation.is_none(), "a station does not recover what it has lost: {violation:?}");
-}
-
-#[test]
 #[should_panic(expected = "an intent is starved")]
 fn intent_is_served_after_permanent_faults() {
     let violation = find_violation("starved-intents", "intent starved while the archive could serve it");
