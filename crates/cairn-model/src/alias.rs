@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 
+use bytes::Bytes;
 use prost::encoding::{decode_varint, encode_varint};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -222,8 +223,8 @@ pub struct EncodedStream {
     pub stream: u64,
     /// Varints, as in a packed `repeated uint32`. Per run: `gap << 1 | has_length`, followed by the length unless it is 1.
     /// `gap` counts from the previous run's end. Most readers of a receipt do not need them, so they stay encoded.
-    #[prost(bytes = "vec", tag = "2")]
-    pub runs: Vec<u8>,
+    #[prost(bytes = "bytes", tag = "2")]
+    pub runs: Bytes,
 }
 
 /// Removes one varint from the start of `bytes`.
@@ -251,7 +252,7 @@ impl EncodedStream {
             }
             previous_end = run.end;
         }
-        Self { stream: stream.0, runs: bytes }
+        Self { stream: stream.0, runs: bytes.into() }
     }
 
     pub fn to_bitmap(&self) -> Result<SequenceSet, AliasSetError> {

@@ -13,8 +13,9 @@ static ALLOCATOR: PeakAlloc = PeakAlloc;
 const MAX_DECODING_BYTES: usize = 96 << 20;
 
 fn repeat_stream(runs: Vec<u32>) -> Message {
-    let mut stream = EncodedStream { stream: 1, runs: Vec::new() };
-    runs.into_iter().for_each(|word| prost::encoding::encode_varint(word.into(), &mut stream.runs));
+    let mut bytes = Vec::new();
+    runs.into_iter().for_each(|word| prost::encoding::encode_varint(word.into(), &mut bytes));
+    let stream = EncodedStream { stream: 1, runs: bytes.into() };
     let stream_count = ((MAX_MESSAGE_BYTES - 8) / (stream.encoded_len() + 3)) as u64;
     let streams = (1..stream_count).map(|id| EncodedStream { stream: id, ..stream.clone() });
     Message::Missing(EncodedAliasSet { streams: streams.collect() })

@@ -266,7 +266,10 @@ struct PackedStream {
 #[test]
 fn truncated_runs_are_refused() {
     for (runs, remaining_bytes) in [(vec![2, 0x80], 1), (vec![2, 3], 0)] {
-        assert_eq!(EncodedStream { stream: 0, runs }.to_bitmap(), Err(AliasSetError::InvalidVarint(remaining_bytes)));
+        assert_eq!(
+            EncodedStream { stream: 0, runs: runs.into() }.to_bitmap(),
+            Err(AliasSetError::InvalidVarint(remaining_bytes))
+        );
     }
 }
 
