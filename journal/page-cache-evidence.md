@@ -60,11 +60,13 @@ Real processes of the dev profile, alternated on a busy machine; medians in ms, 
 | `repair --rebuild-index` | 297 (216 to 415) | 530 (459 to 731) |
 
 A second run of 30 starts gave 29 and 32 ms, and 28 and 30 ms without the zeros that follow small puts. The check and the rebuild of 0.4.0 read a warm cache.
-A start after a kill reads the log from the disk, which is up to 96 MiB on a station. A pack in a directory is now read from its disk after its upload and before its release; that was not measured.
+A start after a kill reads the log from the disk, which is up to 96 MiB on a station. A pack in a directory is now read from its disk after its upload and before its release. Packing and freeing 200 MB took 1.68 to 1.72 s, against 0.93 to 1.30 s
+for the release build of 0.4.0, in three alternated runs. A repeated import of them took 0.50 to 0.55 s, against 0.31 to 0.54 s.
 
 **Independent test.** A second model ran robots and stations on ext4 through 49 random sequences of puts, imports, intents, failing writes, evictions from the cache, kills and stops,
 and 24 aimed at failed checkpoints. No acknowledged write was gone after a remount, and no index was rebuilt. Five of them had the restart after a lost write.
 Three more sequences did not finish: one for its set-up, and two for [another bug](restart-discards-sigterm.md).
+Seven sequences on Btrfs lost nothing either. Two of them rebuilt the index after a page had failed its checksum, and kept every intent. An archive on ramfs also works.
 
 **Open.** A mapping of the index's log by another program defeats its reload.
 
