@@ -3,6 +3,7 @@
 import itertools
 import json
 import sys
+import time
 from collections.abc import Iterator
 from datetime import timedelta
 from pathlib import Path
@@ -36,6 +37,10 @@ TO_DEGREES = Transformer.from_crs(UTM_6N, "EPSG:4326", always_xy=True)
 LIMITS = {"max_age_s": 3600, "max_slope_deg": 5}
 
 
+class MissingTileError(AssertionError):
+    """The only failure that the open bug explains."""
+
+
 def locate_cell(row: float, column: float) -> tuple[float, float]:
     return TO_DEGREES.transform(*(ORIGIN @ (column + 0.5, row + 0.5)))
 
@@ -48,6 +53,17 @@ def derive_raster_tiles(path: Path) -> list[DerivedTile]:
 def put_tile(client: Client, tile: DerivedTile, age: timedelta, payload: bytes | None = None) -> str:
     ground = {"lat": tile.footprint.lat, "lon": tile.footprint.lon, "footprint": tile.footprint.polygon}
     return client.put_observation(payload or tile.payload, kind=TILE_KIND, captured_at=START - age, **ground).id
+
+
+def put_overlapping_scans(client: Client, path: Path) -> set[str]:
+    """Cover `HEIGHTS` except `GAP` with 15 scans, which pass through the file at `path`. Return the ids of their tiles."""
+    heights, random, ids = HEIGHTS.copy(), np.random.default_rng(2), set()
+    heights[GAP] = np.nan
+    for row, column in itertools.product(range(0, 241, 120), range(0, 401, 100)):
+        scan = heights[row : row + 160, column : column + 160] + random.normal(0, 0.5)
+        for tile in derive_raster_tiles(write_raster(path, scan, ORIGIN @ Affine.translation(column, row))):
+            ids.add(put_tile(client, tile, timedelta(hours=47.5 if column else 4.5)))
+    return ids
 
 
 def sample_band(path: Path, band: int) -> NDArray[np.uint16]:
@@ -71,15 +87,9 @@ def fleet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[dict[str, Endpoi
 @pytest.fixture(scope="module")
 def robot(fleet: dict[str, Endpoint], tmp_path_factory: pytest.TempPathFactory) -> Endpoint:
     """Has overlapping scans whose heights differ by 0.5 m, and another robot's thaw hole."""
-    heights, random, path = HEIGHTS.copy(), np.random.default_rng(2), tmp_path_factory.mktemp("scans") / "scan.tif"
-    heights[GAP] = np.nan
     scout, client = fleet[FORMULA_ROBOT].create_client(), fleet["rover"].create_client()
     client.put_intent("leg", area="alder", expected_at=START + timedelta(hours=1))
-    ids = set()
-    for row, column in itertools.product(range(0, 241, 120), range(0, 401, 100)):
-        scan = heights[row : row + 160, column : column + 160] + random.normal(0, 0.5)
-        for tile in derive_raster_tiles(write_raster(path, scan, ORIGIN @ Affine.translation(column, row))):
-            ids.add(put_tile(client, tile, timedelta(hours=47.5 if column else 4.5)))
+    ids = put_overlapping_scans(client, tmp_path_factory.mktemp("scans") / "scan.tif")
     lon, lat = locate_cell(*HOLE)
     ids.add(scout.put_observation(b"hole", kind="thaw_hole", lat=lat, lon=lon, radius_m=5, captured_at=START).id)
 
@@ -141,6 +151,23 @@ def test_route_map_leaves_other_ground_unknown_and_has_a_hazard_beside_its_buffe
     assert (cost_map.is_hazard & cost_map.is_queried).any()
     assert (cost_map.costs[~cost_map.is_queried & ~cost_map.is_hazard] == UNKNOWN_COST).all()
     assert cost_map.compute_share(UNKNOWN_COST) < 0.01
+
+
+@pytest.mark.xfail(raises=MissingTileError, strict=True, reason="scans are delivered by cells, not by footprints")
+def test_intent_brings_every_tile_that_the_map_needs(tmp_path: Path) -> None:
+    with start_terrain_fleet(tmp_path) as endpoints:
+        client = endpoints["rover"].create_client()
+        ids = put_overlapping_scans(endpoints[FORMULA_ROBOT].create_client(), tmp_path / "scan.tif")
+        client.put_intent("leg", area="alder", expected_at=START + timedelta(hours=1))
+
+        def list_missing_ids() -> set[str]:
+            return ids - {header.id for header in client.query_area("alder", select="all").observations}
+
+        wait_until(lambda: list_missing_ids() != ids)
+        deadline_s = time.monotonic() + 15
+        wait_until(lambda: not list_missing_ids() or time.monotonic() > deadline_s)
+        if missing_ids := list_missing_ids():
+            raise MissingTileError(f"{len(missing_ids)} of {len(ids)} tiles have not arrived")
 
 
 def test_failed_check_writes_no_map_unless_overridden(fleet: dict[str, Endpoint], tmp_path: Path) -> None:
