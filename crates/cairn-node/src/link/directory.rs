@@ -54,6 +54,14 @@ impl PeerDirectory {
         self.addresses.get(&peer).map_or_else(Vec::new, |address| self.resolver.resolve_address(address))
     }
 
+    pub fn record_link(&self, peer: NodeId, remote_address: SocketAddr) {
+        self.addresses.get(&peer).inspect(|address| self.resolver.record_link(address, remote_address));
+    }
+
+    pub fn record_failed_dial(&self, peer: NodeId) {
+        self.addresses.get(&peer).inspect(|address| self.resolver.record_failed_dial(address));
+    }
+
     /// Returns the IP addresses that `peer` had before. It may still be there, if its new address is a mistake.
     pub fn list_previous_addresses(&self, peer: NodeId) -> Vec<SocketAddr> {
         let addresses = self.handle.keyring.list_previous_addresses(peer).into_iter();

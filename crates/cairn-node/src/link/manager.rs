@@ -120,6 +120,9 @@ impl LinkManager {
                         if let Some(peer) = dialed_peer {
                             let is_answer_lost = result.as_ref().is_err_and(|error| error.is::<LostAnswer>());
                             self.attempts.entry(peer).or_default().finish_dial(is_answer_lost);
+                            if result.is_err() {
+                                self.directory.record_failed_dial(peer);
+                            }
                         }
                         if let Err(error) = result.and_then(|connection| self.open_link(connection, path_kind)) {
                             if !is_routine_handshake_failure(&error) {
@@ -219,6 +222,7 @@ impl LinkManager {
             self.links[&displaced].close("");
         }
         self.attempts.entry(peer).or_default().record_link();
+        self.directory.record_link(peer, address);
         let (handle, opened_link) = (self.handle.clone(), link.clone());
         handle.reporter.submit_command(|driver| driver.open_link(opened_link));
         self.link_tasks.spawn_on(link.carry_traffic(handle), &self.workers);
