@@ -5,6 +5,7 @@
 mod client;
 mod error;
 mod limits;
+mod time;
 mod transport;
 mod types {
     pub mod budget;
@@ -19,6 +20,7 @@ pub use client::{Client, ClientOptions};
 pub use error::{Error, Problem};
 pub use jiff::Timestamp;
 pub use limits::{AnswerLimits, Shortfall, ShortfallReason, Shortfalls};
+pub use time::parse_end_time;
 pub use types::budget::*;
 pub use types::intent::*;
 pub use types::observation::*;

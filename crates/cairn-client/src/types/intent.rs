@@ -35,7 +35,7 @@ pub struct Intent {
     #[schema(exclusive_minimum = 0, maximum = 1)]
     pub probability: Option<f64>,
     pub expected_at: Timestamp,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "crate::time::deserialize_end_time", skip_serializing_if = "Option::is_none")]
     pub expires_at: Option<Timestamp>,
 }
 

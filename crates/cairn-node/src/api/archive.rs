@@ -106,7 +106,8 @@ pub fn convert_bbox(numbers: &[f64]) -> anyhow::Result<(Position, Position)> {
 pub fn parse_interval(text: &str) -> anyhow::Result<RangeInclusive<Timestamp>> {
     let parse_bound = |text: &str, open_bound| match text {
         "" | ".." => Ok(open_bound),
-        text => text.parse().map(jiff::Timestamp::as_millisecond),
+        // No capture lies in the year 9999, so a clamped start matches nothing either.
+        text => cairn_client::parse_end_time(text).map(jiff::Timestamp::as_millisecond),
     };
     let (start, end) = text.split_once('/').unwrap_or((text, text));
     let interval = parse_bound(start, Timestamp::MIN)?..=parse_bound(end, Timestamp::MAX)?;

@@ -82,7 +82,7 @@ impl FromStr for TimeArgument {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        match (parse_time(text), text.parse::<Span>()) {
+        match (cairn_client::parse_end_time(text).or_else(|_| parse_time(text)), text.parse::<Span>()) {
             (Ok(time), _) => Ok(Self::Absolute(time)),
             (_, Ok(span)) => Ok(Self::Relative(span.to_duration(SpanRelativeTo::days_are_24_hours())?)),
             _ => bail!(
