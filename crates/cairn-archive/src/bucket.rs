@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use cairn_store::page_cache::{drop_cached_pages, read_from_disk};
@@ -20,7 +20,7 @@ use object_store::{Error, GetOptions, GetResultPayload, ObjectMeta, ObjectStore,
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
 
-use crate::directory::{FileListing, get_descriptor_path, hash_durable_file, open_directory};
+use crate::directory::{FileListing, get_descriptor_path, hash_durable_file, open_directory, remove_staging_files};
 use crate::location::Location;
 use crate::paged_listing::{Page, visit_pages};
 
@@ -287,6 +287,17 @@ impl Bucket {
             Ok(_) => Err(BucketError::AlreadyExists(format!("{name} already exists"))),
             Err(BucketError::NotFound(_)) => put_object(PutMode::Overwrite),
             Err(error) => Err(error),
+        }
+    }
+
+    /// Removes what writes before `written_before` have left directly below `prefix`. Only a directory has such files.
+    pub(crate) fn remove_staging_files(&self, prefix: &str, written_before: SystemTime) -> Result<()> {
+        let Some(root) = &self.directory else { return Ok(()) };
+        // The call can outlast its timeout, and the descriptor's number must not be reused meanwhile.
+        let (path, descriptor) = (root.join(prefix), self.descriptor.clone());
+        match self.run_blocking(move || (remove_staging_files(&path, written_before), descriptor).0) {
+            Err(BucketError::NotFound(_)) => Ok(()),
+            result => result,
         }
     }
 

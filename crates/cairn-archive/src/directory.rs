@@ -4,6 +4,7 @@ use std::fs::{self, DirEntry, File, ReadDir};
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use cairn_store::page_cache::read_from_disk;
 use object_store::ObjectMeta;
@@ -43,6 +44,24 @@ fn is_object_entry(entry: &DirEntry) -> bool {
     let name = entry.file_name();
     let stem = name.as_encoded_bytes().split(|byte| *byte == b'.').next().unwrap_or_default();
     !stem.is_empty() && stem.iter().all(u8::is_ascii_hexdigit)
+}
+
+/// Removes the staging files in `directory` whose last write was before `written_before`. `object_store` writes an
+/// object as `NAME#NUMBER`, and a kill leaves that file.
+pub fn remove_staging_files(directory: &Path, written_before: SystemTime) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let has_suffix = entry.file_name().to_string_lossy().rsplit_once('#').is_some_and(|(name, number)| {
+            (name.ends_with(".pack") || name.ends_with(".parquet")) && number.parse::<u32>().is_ok()
+        });
+        // The file of a running upload may be gone already.
+        let is_old =
+            || entry.metadata().and_then(|metadata| metadata.modified()).is_ok_and(|time| time < written_before);
+        if has_suffix && is_object_entry(&entry) && is_old() {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
 }
 
 /// The objects below one prefix. It continues after an entry that cannot be read, and keeps the error.

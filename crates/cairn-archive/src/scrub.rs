@@ -6,7 +6,7 @@
 
 use std::collections::HashSet;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use cairn_model::Timestamp;
@@ -32,11 +32,19 @@ pub struct ScrubSchedule {
     scrub_at: Instant,
     probe_at: Instant,
     probed_number: u32,
+    /// The start, until the staging files of earlier processes have been removed.
+    staging_cutoff: Option<SystemTime>,
 }
 
 impl ScrubSchedule {
     pub fn new() -> Self {
-        Self { started_at: read_clock_ms(), scrub_at: Instant::now(), probe_at: Instant::now(), probed_number: 0 }
+        Self {
+            started_at: read_clock_ms(),
+            scrub_at: Instant::now(),
+            probe_at: Instant::now(),
+            probed_number: 0,
+            staging_cutoff: Some(SystemTime::now()),
+        }
     }
 }
 
@@ -44,6 +52,9 @@ impl Archive {
     /// Returns whether more work can start at once.
     pub(crate) fn run_scrub_step(&self, schedule: &mut ScrubSchedule) -> Result<bool> {
         let has_progress = self.check_due_packs()?;
+        if let Some(Err(error)) = schedule.staging_cutoff.take().map(|cutoff| self.remove_staging_files(cutoff)) {
+            tracing::warn!(%error, "cannot remove the staging files of interrupted uploads; the next start tries again");
+        }
         let budget_bytes = self.settings.scrub_bytes_per_day;
         if Instant::now() >= schedule.scrub_at && budget_bytes > 0 {
             let min_recent_at = (read_clock_ms() - CYCLE_PAUSE.as_millis() as i64).max(schedule.started_at);
@@ -62,6 +73,12 @@ impl Archive {
             schedule.probe_at = Instant::now() + PROBE_INTERVAL;
         }
         Ok(has_progress)
+    }
+
+    fn remove_staging_files(&self, written_before: SystemTime) -> Result<()> {
+        let bucket = self.reader.open_for_writing()?;
+        let mut prefixes = (0..=u8::MAX).map(|byte| format!("{PACK_DIRECTORY}/{byte:02x}"));
+        Ok(prefixes.try_for_each(|prefix| bucket.remove_staging_files(&prefix, written_before))?)
     }
 
     /// Checks a few of the packs that must not wait, in parallel. Returns whether any of them could be read.
