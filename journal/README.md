@@ -261,6 +261,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [Import succeeded without a damaged manifest](import-ignores-damaged-manifest.md)
 - [An import took a diverged manifest for an older one](import-ignores-diverged-manifest.md)
 - [Without an index, an import did not ask for a station's archive](import-omits-packs-without-index.md)
+- [The last day of 9999 was refused](last-day-of-9999.md)
 - [A bucket's listing ended early, timed out, or failed for one key](listing-ends-early.md)
 - [One root without its pages stopped every station's claims](partial-root-stops-claims.md)
 - [`cairn put` stored the start of a growing file](put-stores-unfinished-file.md)
@@ -462,6 +463,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [An inventory of 1.8 KB exhausted a station's memory](small-inventory-exhausts-memory.md)
 - [STAC returned the complement of a polygon](stac-intersects-returns-complement.md)
 - [A STAC `next` link worked on another disk](stac-next-link-is-not-validated.md)
+- [A kill during an upload left its staging file](staging-files-remain.md)
 - [A stalled disk at the receiver blocked control messages](stalled-disk-blocks-control.md)
 - [A stalled transfer made a station free its only copy](stalled-reception-frees-retained-record.md)
 - [A refused start logged a secret of digits](start-error-logs-numeric-secret.md)
@@ -525,4 +527,5 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [Answers listed payloads as pending that were on board and stayed there](withholding-outlasts-shortfall.md)
 - [Two nodes with a working path never linked](working-path-never-links.md)
 - [A write error inside a payload was ignored](write-error-inside-payload.md)
+- [A router's DNS answer between passes delayed the next pass](wrong-dns-answer.md)
 - [A zeroed segment went unreported when the index was lost too](zeroed-segment-without-index.md)

@@ -8,4 +8,4 @@
 
 **Tests.** `tests/cases/wrong_dns_answer_replaces_address.py` has one phase for each half. Its first version passed on 0.4.0, because the station listened on all interfaces, and so also at the wrong address.
 
-**Cost.** While the two addresses differ, dials alternate between them. A peer that fails dials is looked up at most every 2 s. One synced write when the linked address changes.
+**Cost.** While the two addresses differ, dials alternate between them, and each wrong one takes 6.7 s. In the test, the payload arrives after 13.3 s without an earlier link, and after 6.7 s with one. A peer that fails dials is looked up at most every 2 s. One synced write when the linked address changes.

@@ -56,7 +56,7 @@ def put_tile(client: Client, tile: DerivedTile, age: timedelta, payload: bytes |
 
 
 def put_overlapping_scans(client: Client, path: Path) -> set[str]:
-    """Cover `HEIGHTS` except `GAP` with 15 scans, which pass through the file at `path`. Return the ids of their tiles."""
+    """Cover `HEIGHTS` except `GAP` with 15 scans, each written to `path` first. Return their tiles' ids."""
     heights, random, ids = HEIGHTS.copy(), np.random.default_rng(2), set()
     heights[GAP] = np.nan
     for row, column in itertools.product(range(0, 241, 120), range(0, 401, 100)):
