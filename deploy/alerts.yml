@@ -12,9 +12,11 @@ groups:
       - record: cairn:clock_lag_seconds
         expr: clamp_min(timestamp(cairn_time_seconds) - cairn_time_seconds, 0)
 
+      # A station's report of itself is made at the scrape, and is the only one whose age stays 0.
       - record: cairn:report_age_seconds
         expr: >
-          cairn_fleet_report_age_seconds + on (instance) group_left cairn:clock_lag_seconds
+          cairn_fleet_report_age_seconds{role="station"} and max_over_time(cairn_fleet_report_age_seconds[10m]) == 0
+          or cairn_fleet_report_age_seconds + on (instance) group_left cairn:clock_lag_seconds
           or cairn_fleet_report_age_seconds
 
       - record: cairn:outdated_report

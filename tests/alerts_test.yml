@@ -374,3 +374,26 @@ tests:
         eval_time: 305m
         exp_samples:
           - { labels: '{alertname="CairnNothingSaved"}', value: 1 }
+
+  - name: a slow station without links is not silent itself, and its own report is the newest
+    interval: 5m
+    input_series:
+      - { series: 'cairn_time_seconds{instance="north"}', values: -14400+300x72 }
+      - { series: 'cairn_time_seconds{instance="south"}', values: 0+300x72 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="north",node="north",role="station"}', values: 0x72 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="north",node="west",role="station"}', values: 0+300x72 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="south",node="north",role="station"}', values: 0+300x72 }
+      - { series: 'cairn_fleet_capacity_bytes{instance="north",node="north",role="station"}', values: 100x72 }
+      - { series: 'cairn_fleet_capacity_bytes{instance="south",node="north",role="station"}', values: 100x72 }
+      - { series: 'cairn_fleet_free_bytes{instance="north",node="north",role="station"}', values: 90x3 1x68 }
+      - { series: 'cairn_fleet_free_bytes{instance="south",node="north",role="station"}', values: 90x72 }
+    promql_expr_test:
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 1h
+        exp_samples: &slow_station_alerts
+          - { labels: '{alertname="CairnClockWrong"}', value: 1 }
+          - { labels: '{alertname="CairnDiskFilling",node="north"}', value: 1 }
+          - { labels: '{alertname="CairnNodeSilent",node="west"}', value: 1 }
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 5h
+        exp_samples: *slow_station_alerts

@@ -118,6 +118,45 @@ def test_saving_in_one_part_of_a_split_fleet_raises_no_alert(
     check_alerts([{"series": series, "values": row} for series, row in values.items()], 3 * HOUR_S, [], tmp_path)
 
 
+def check_rover_alerts(values: dict[str, str], expected: list[str], directory: Path) -> None:
+    """Check the alerts after 3 hours. `values` has the rover's series at "south", which does not hear "north"."""
+    rows = {f'cairn_fleet_{name}{{instance="south",node="rover",role="robot"}}': row for name, row in values.items()}
+    rows |= {
+        'cairn_time_seconds{instance="south"}': f"0+{STEP_S}x48",
+        'cairn_saved_observations{instance="north"}': "1000x48",
+        'cairn_saved_observations{instance="south"}': "0+10x48",
+    }
+    for instance, node in [("north", "north"), ("north", "east"), ("south", "south"), ("south", "west")]:
+        rows[f'cairn_fleet_report_age_seconds{{instance="{instance}",node="{node}",role="station"}}'] = "0x48"
+    check_alerts([{"series": series, "values": row} for series, row in rows.items()], 3 * HOUR_S, expected, directory)
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="robots of 0.4.0 report no releases")
+def test_saving_by_old_robots_with_steady_backlogs_in_a_split_fleet_raises_no_alert(tmp_path: Path) -> None:
+    values = {"report_age_seconds": "1800x48", "observations": "100+10x48", "backlog_observations": "5x48"}
+    check_rover_alerts(values, [], tmp_path)
+
+
+@pytest.mark.parametrize(
+    "ages",
+    [
+        f"0+{STEP_S}x48",
+        pytest.param(
+            f"0+{STEP_S}x18 0+{STEP_S}x29",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=subprocess.CalledProcessError,
+                reason="a restarted station dates a stored report from the future at its own start",
+            ),
+        ),
+    ],
+    ids=["no restart", "restart after 95 minutes"],
+)
+def test_a_dead_robot_with_a_fast_clock_defers_no_alert(ages: str, tmp_path: Path) -> None:
+    values = {"report_age_seconds": ages, "release_age_seconds": ages, "released_total": "9x48"}
+    check_rover_alerts(values | {"backlog_observations": "5x48"}, ['{alertname="CairnNothingSaved"}'], tmp_path)
+
+
 def test_each_condition_fires_its_alert(tmp_path: Path) -> None:
     write_scenario(tmp_path / "scenario")
     state = tmp_path / "state"
