@@ -32,6 +32,7 @@ def compute_slopes_deg(heights: NDArray[np.float64]) -> NDArray[np.float64]:
 def write_raster(path: Path, heights: NDArray[np.float64], transform: Affine = ORIGIN, crs: str = UTM_6N) -> Path:
     with rasterio.open(path, "w", "GTiff", *heights.shape[::-1], 1, crs, transform, "float32", np.nan) as dataset:
         dataset.write(heights, 1)
+        dataset.descriptions = ["elevation"]
     return path
 
 

@@ -15,7 +15,7 @@ from cairn_client.ingest.formats import read_content
 from cairn_client.ingest.ground import enclose_track
 from cairn_client.ingest.sidecar import Fields, Hints, read_sidecar
 from cairn_client.ingest.times import GPS_EPOCH, convert_gps_time
-from cairn_client.terrain.tile import SLOPE_BAND, decode_band
+from cairn_client.terrain.tile import SLOPE_BAND, TerrainError, decode_band
 from mcap.reader import make_reader
 from PIL.ExifTags import GPS, Base
 from pyproj import Transformer
@@ -237,6 +237,57 @@ def test_one_unsigned_band_is_ambiguous(tmp_path):
         read_file(path, **TIME)
     kinds = [read_file(path, is_elevation=value, **TIME).default_kind for value in (True, False)]
     assert kinds == ["elevation_raster", "orthophoto"]
+
+
+def write_band(path, values, description="", unit="", crs=UTM_6N):
+    with rasterio.open(path, "w", "GTiff", *values.shape[::-1], 1, crs, ORIGIN, values.dtype) as dataset:
+        dataset.write(values, 1)
+        dataset.descriptions, dataset.units = [description], [unit]
+    return path
+
+
+@pytest.mark.parametrize(
+    ("dtype", "labels"),
+    [
+        ("float32", {}),
+        ("int16", {}),
+        ("float32", {"unit": "m"}),
+        ("float32", {"crs": f"{UTM_6N}+5703"}),
+        ("float32", {"description": "thaw depth", "unit": "m"}),
+        ("float32", {"description": "elevation change", "unit": "m"}),
+    ],
+)
+def test_a_band_that_does_not_name_elevation_is_ambiguous(tmp_path, dtype, labels):
+    path = write_band(tmp_path / "a.tif", np.full((20, 20), 25, dtype), **labels)
+    with pytest.raises(IngestError, match=r"may be elevation.*is_elevation.*a\.tif\.json"):
+        read_file(path, **TIME)
+    assert read_file(path, is_elevation=False, **TIME).tiles is None
+    assert len(read_slopes_deg(read_file(path, is_elevation=True, **TIME))) == 400
+
+
+@pytest.mark.parametrize("values", [np.linspace(-0.2, 0.9, 400), np.arange(400) // 200], ids=["index", "mask"])
+def test_only_a_sidecar_makes_an_index_or_a_mask_elevation(tmp_path, values):
+    path = write_band(tmp_path / "a.tif", values.reshape(20, 20).astype(np.float32))
+    with pytest.raises(IngestError, match=r"from -1 to 1.*is_elevation"):
+        read_file(path, is_elevation=True, **TIME)
+    assert len(read_slopes_deg(read_file(write_sidecar(path, is_elevation=True), **TIME)))
+
+
+def test_zeros_of_a_raster_without_nodata_are_unknown_and_not_flat(tmp_path):
+    heights = np.tile(300 + np.arange(60) * np.tan(np.radians(20)), (40, 1))
+    heights[:, 20:] = 0
+    slopes = read_slopes_deg(read_file(write_band(tmp_path / "a.tif", heights), is_elevation=True, **TIME))
+    assert (len(slopes), slopes.min(), slopes.max()) == pytest.approx((40 * 20, 20, 20), abs=0.3)
+
+
+@pytest.mark.parametrize("noise_m", [0, 0.05])
+def test_a_cloud_of_heights_above_ground_gives_no_tile(tmp_path, noise_m):
+    points, is_ground = create_points(30, 30, 9000), np.arange(9000) % 3 == 0
+    points[:, 2] = np.where(is_ground, np.random.default_rng(1).normal(0, noise_m, 9000), 4)
+    path = write_cloud(tmp_path / "a.laz", points, classification=np.where(is_ground, 2, 5))
+    with pytest.raises(TerrainError, match=r"heights above ground.*is_elevation"):
+        next(iter(read_file(path).tiles))
+    assert len(read_slopes_deg(read_file(write_sidecar(path, is_elevation=True))))
 
 
 def test_footprint_of_a_noisy_track_has_every_fix():

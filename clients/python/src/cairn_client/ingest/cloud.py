@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from pyproj import CRS
 
 from ..terrain.derive import DerivedTile
+from ..terrain.tile import TerrainError
 from .cloud_surface import iter_surface_tiles
 from .errors import IngestError
 from .ground import MASK_SIDE_COUNT, Ground, enclose_mask
@@ -38,6 +39,8 @@ WEEK_S = 604_800
 ADJUSTED_TIME_OFFSET_S = 1e9
 # ASPRS classes: ground, model key point and road surface; low and high noise; water.
 GROUND_CLASSES, NOISE_CLASSES, WATER_CLASS = [2, 8, 11], [7, 18], 9
+# A cloud with most of its surface this close to 0 has probably been normalized, or has no heights.
+MAX_NORMALIZED_HEIGHT_M = 0.25
 
 Records = NDArray[Any]
 
@@ -131,7 +134,7 @@ class CloudPart:
         for key in spool.list_keys():
             yield replace(self, spool=spool, key=key).build_piece()
 
-    def iter_tiles(self, metres_per_unit: float) -> Iterator[DerivedTile]:
+    def iter_tiles(self, metres_per_unit: float, is_stated_elevation: bool) -> Iterator[DerivedTile]:
         """Use the ground points or, if no point has such a class, all but noise and water."""
 
         def select_ground(points: PackedPointRecord) -> NDArray[np.bool_]:
@@ -145,6 +148,14 @@ class CloudPart:
                 integers = np.column_stack([points.X[is_used], points.Y[is_used], points.Z[is_used]])
                 yield (integers * self.header.scales + self.header.offsets) * (1, 1, metres_per_unit)
 
+        if not is_stated_elevation:
+            masks = (np.abs(points[:, 2]) <= MAX_NORMALIZED_HEIGHT_M for points in iter_surface_points())
+            zero_count, point_count = np.sum([(mask.sum(), mask.size) for mask in masks], axis=0)
+            if 2 * zero_count > point_count:
+                raise TerrainError(
+                    f"most of its surface is within {MAX_NORMALIZED_HEIGHT_M} m of 0, so it may have heights above "
+                    'ground. If they are elevations, write {"is_elevation": true} to its sidecar'
+                )
         yield from iter_surface_tiles(iter_surface_points(), self.crs)
 
 
@@ -195,7 +206,7 @@ def read_cloud(hints: Hints) -> Content:
         return Content(CLOUD_KIND, build_indivisible_piece(hints.path, captured_at, media_type, ground, cause))
     part = CloudPart(header, crs, captured_at, spool, 0)
     whole = replace(part.build_piece(), media_type=media_type, encode=lambda limit: read_file(hints.path, limit))
-    tiles = part.iter_tiles(hints.choose_metres_per_unit(crs, file_unit_m))
+    tiles = part.iter_tiles(hints.choose_metres_per_unit(crs, file_unit_m), bool(hints.sidecar.is_elevation))
     return Content(
         CLOUD_KIND, whole, {**describe_crs(crs, file_crs)}, None if hints.sidecar.is_elevation is False else tiles
     )

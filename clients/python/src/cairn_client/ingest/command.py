@@ -179,7 +179,7 @@ def parse_options() -> argparse.Namespace:
     add_option("--time-zone", help="of times without one, such as UTC or America/Anchorage")
     add_option("--crs", help="the coordinate system of clouds and rasters, such as EPSG:32606")
     add_option("--height-unit", choices=list(METRES_PER_UNIT), help="of clouds and rasters")
-    add_option("--is-elevation", choices=["true", "false"], help="whether to derive tiles [by the bands]")
+    add_option("--is-elevation", choices=["true", "false"], help="of every raster with one unlabelled band")
     add_option("--lat", help="in degrees")
     add_option("--lon", help="in degrees")
     add_option("--radius-m", help="of the observed ground around a position or a track")

@@ -19,7 +19,7 @@ from rasterio.enums import ColorInterp, MaskFlags
 from rasterio.io import DatasetReader, MemoryFile
 from rasterio.windows import Window
 
-from ..terrain.derive import fit_local_frame, iter_raster_tiles
+from ..terrain.derive import MAX_HEIGHT_M, MIN_HEIGHT_M, fit_local_frame, iter_raster_tiles
 from ..terrain.tile import TILE_MEDIA_TYPE, measure_cell_m
 from .errors import IngestError
 from .ground import MASK_SIDE_COUNT, Ground, enclose_mask
@@ -39,6 +39,10 @@ UNIT_PATTERNS = {
     "us-ft": "us.*(ft|f(oo|ee)t)|f(oo)?t.?us",
 }
 OTHER_QUANTITY_PATTERN = r"slope|aspect|shade|intensity|ndvi|index|temperature|thermal|reflectance|cost|count|density"
+ELEVATION_PATTERN = (
+    r"((ground|terrain|surface)[ _])?(elevation|altitude|dem|dtm|dsm)([ _]*[(\[]?m(et(er|re)s?)?[)\]]?)?"
+)
+SAMPLE_SIDE_COUNT = 256
 ELEVATION_TYPES = ("int16", "uint16", "int32", "uint32", "float32", "float64")
 
 
@@ -48,9 +52,10 @@ def parse_height_unit(text: str) -> float | None:
 
 
 def has_elevation(dataset: DatasetReader, hints: Hints) -> bool:
-    """One band of signed numbers is elevation, unless its unit or description says otherwise.
+    """One band of numbers is elevation only if its description, the sidecar or the option says so.
 
-    The option cannot make an image elevation, because it applies to a whole directory.
+    A unit of length proves nothing: depths have one, and GDAL gives any band that of a vertical coordinate system.
+    The option applies to a whole directory, so it cannot make an image, an index or a mask elevation.
     """
     if hints.sidecar.is_elevation is not None:
         return hints.sidecar.is_elevation
@@ -59,14 +64,26 @@ def has_elevation(dataset: DatasetReader, hints: Hints) -> bool:
         dataset.units[0],
         dataset.dtypes[0],
     )
-    is_other = re.search(OTHER_QUANTITY_PATTERN, dataset.descriptions[0] or "", re.IGNORECASE)
+    description = (dataset.descriptions[0] or "").strip()
+    is_other = re.search(OTHER_QUANTITY_PATTERN, description, re.IGNORECASE)
     if len(colors) != 1 or colors[0] == ColorInterp.palette or dtype not in ELEVATION_TYPES or is_other:
         return False
-    if unit and parse_height_unit(unit) is None:
+    if hints.options.is_elevation is False or (unit and parse_height_unit(unit) is None):
         return False
-    if hints.options.is_elevation is None and dtype.startswith("u") and not unit:
-        raise hints.build_error(f"its one band of {dtype} may be elevation or an image", is_elevation="true")
-    return hints.options.is_elevation is not False
+    if re.fullmatch(ELEVATION_PATTERN, description, re.IGNORECASE):
+        return True
+    remedy = f'Write {{"is_elevation": true}}, or false, to {hints.path}.json'
+    if hints.options.is_elevation is None:
+        raise IngestError(
+            f"its one band of {dtype} may be elevation or an image of another quantity. {remedy}, or pass "
+            "--is-elevation true or false if that holds for every such file"
+        )
+    sample_shape = tuple(min(count, SAMPLE_SIDE_COUNT) for count in dataset.shape)
+    values = dataset.read(1, out_shape=sample_shape, masked=True).compressed() * dataset.scales[0] + dataset.offsets[0]
+    values = values[(values >= MIN_HEIGHT_M) & (values <= MAX_HEIGHT_M)]
+    if values.size and (np.abs(values) <= 1).all():
+        raise IngestError(f"its values are from -1 to 1, like those of an index or a mask. {remedy}")
+    return True
 
 
 def list_times(dataset: DatasetReader) -> list[datetime]:

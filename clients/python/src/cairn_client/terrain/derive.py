@@ -15,7 +15,7 @@ from affine import Affine
 from numpy.typing import NDArray
 from pyproj import CRS
 from rasterio import features
-from rasterio.enums import Resampling
+from rasterio.enums import MaskFlags, Resampling
 from rasterio.io import DatasetReader
 from rasterio.windows import Window
 from scipy.spatial import Delaunay, QhullError
@@ -128,6 +128,9 @@ def iter_raster_tiles(
         window = Window(first_column * x_factor, first_row * y_factor, width * x_factor, height * y_factor)
         options = {"out_shape": (height, width), "out_dtype": "float64", "resampling": Resampling.average}
         values = dataset.read(1, window=window, masked=True, **options).filled(np.nan)
+        if dataset.mask_flag_enums[0] == [MaskFlags.all_valid]:
+            # GDAL fills missing ground with 0 if the raster has no value for it.
+            values[values == 0] = np.nan
         heights = (values * dataset.scales[0] + dataset.offsets[0]) * metres_per_unit
         heights[(heights < MIN_HEIGHT_M) | (heights > MAX_HEIGHT_M)] = np.nan
         transform = dataset.transform @ Affine.scale(x_factor, y_factor) @ Affine.translation(first_column, first_row)
