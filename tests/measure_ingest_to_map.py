@@ -3,7 +3,7 @@
     python tests/measure_ingest_to_map.py ELEVATION.tif OUTPUT_DIRECTORY
 
 One robot ingests 160 clouds and puts 300 holes in a valley of 4 km by 1 km. Six empty robots each declare a route, and
-then get one pass. The raster has cells of 1 m, and is mirrored to fill the valley. A run takes about 8 minutes.
+then get one pass. The raster has cells of 1 m, and is mirrored to fill the valley. A run takes about 6 minutes.
 """
 
 import json
@@ -30,9 +30,9 @@ from terrain_support import ORIGIN, UTM_6N, add_terrain_kinds
 VALLEY_M, CLOUD_COUNT, CLOUD_RADIUS_M, POINT_COUNT, HOLE_COUNT = (4000, 1000), 160, 100, 140_000, 300
 PROCESS_COUNT = 3
 LINES_M = [((335, 150), (3665, 850)), ((335, 850), (3665, 150)), ((300, 500), (3700, 500))]
-INTENT_KINDS = [None, ["thaw_hole", "terrain_tile"]]
+INTENT_KINDS = [None, ["terrain_tile"]]
 ROBOTS = [(f"rover-{3 * i + j}", line, kinds) for i, kinds in enumerate(INTENT_KINDS) for j, line in enumerate(LINES_M)]
-PASS_STARTS_S, PASS_S, SAMPLE_TIMES_S = [240 + 5 * index for index in range(len(ROBOTS))], 240, (30, 60, 90, 120)
+PASS_STARTS_S, PASS_S, SAMPLE_TIMES_S = [180 + 5 * index for index in range(len(ROBOTS))], 240, (30, 60, 90, 120)
 TO_DEGREES = Transformer.from_crs(UTM_6N, "EPSG:4326", always_xy=True)
 
 

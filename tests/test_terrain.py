@@ -144,6 +144,17 @@ def test_nav2_map_has_the_hole_at_its_position_in_the_frame(robot: Endpoint, tmp
     assert {read_cell(*cell) for cell in steep_cells} == {LETHAL_COST}
 
 
+@pytest.mark.parametrize("resolution_m", [10, 40])
+def test_coarse_cell_with_unknown_ground_is_not_passable(robot: Endpoint, resolution_m: float) -> None:
+    cost_map = build_map(robot.create_client(), "alder", resolution_m=resolution_m, max_age_s=3600, max_slope_deg=60)
+    gap_cells = itertools.product(range(151, 169, 3), range(201, 229, 3))
+    points = [cost_map.frame.project_geometry(shapely.Point(locate_cell(*cell))).coords[0] for cell in gap_cells]
+    columns, rows = (np.subtract(points, (cost_map.extent.min_x, cost_map.extent.min_y)) // resolution_m).astype(int).T
+    assert set(cost_map.costs[rows, columns].tolist()) == {UNKNOWN_COST}
+    is_passable = (cost_map.costs != UNKNOWN_COST) & (cost_map.costs != LETHAL_COST)
+    assert is_passable.sum() * resolution_m**2 > 0.85 * HEIGHTS.size
+
+
 def test_route_map_leaves_other_ground_unknown_and_has_a_hazard_beside_its_buffer(robot: Endpoint) -> None:
     # The hole's edge is 1 m outside the buffer, and its margin inside.
     line = {"type": "LineString", "coordinates": [locate_cell(274, 20), locate_cell(274, 300), locate_cell(20, 300)]}

@@ -180,8 +180,8 @@ def convert_to_costs(slopes: Raster, max_slope_deg: float) -> NDArray[np.int8]:
 
 
 def draw_tile(cost_map: CostMap, tile_costs: NDArray[np.int8], to_cells: Affine, age_h: int) -> None:
-    """A cell is known if the tile is known at its centre. It then takes the highest cost there and of the tile's cells
-    whose centres it contains, so that neither a rotation nor a coarser resolution drops a steep one.
+    """A cell takes the highest cost of the tile at its centre and of the tile's cells whose centres it contains, and is
+    passable only if all of those are known. So no rotation or coarser resolution drops a steep or unknown one.
     """
     row_count, column_count = tile_costs.shape
     corners = np.array(to_cells @ (np.array([0, 0, 1, 1]) * column_count, np.array([0, 1, 0, 1]) * row_count))
@@ -192,9 +192,11 @@ def draw_tile(cost_map: CostMap, tile_costs: NDArray[np.int8], to_cells: Affine,
     to_window, shape_2d = Affine.translation(-left, -bottom) @ to_cells, (top - bottom, right - left)
     costs = np.append(tile_costs, np.int8(UNKNOWN_COST))[locate_centres(shape_2d, ~to_window, tile_costs.shape)]
     highest = np.append(costs, np.int8(UNKNOWN_COST))
-    np.maximum.at(highest, locate_centres(tile_costs.shape, to_window, shape_2d).ravel(), tile_costs.ravel())
+    is_known, indexes = highest != UNKNOWN_COST, locate_centres(tile_costs.shape, to_window, shape_2d)
+    is_known[indexes[tile_costs == UNKNOWN_COST]] = False
+    np.maximum.at(highest, indexes.ravel(), tile_costs.ravel())
     highest, window = highest[:-1].reshape(shape_2d), np.s_[bottom:top, left:right]
-    is_drawn = ((costs != UNKNOWN_COST) | (highest == LETHAL_COST)) & cost_map.is_queried[window]
+    is_drawn = (is_known[:-1].reshape(shape_2d) | (highest == LETHAL_COST)) & cost_map.is_queried[window]
     np.maximum(cost_map.costs[window], highest, out=cost_map.costs[window], where=is_drawn)
     np.minimum(cost_map.ages_h[window], age_h, out=cost_map.ages_h[window], where=is_drawn)
 
