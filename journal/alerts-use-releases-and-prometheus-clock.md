@@ -16,6 +16,9 @@ The rules add to each age how far `cairn_time_seconds` is behind the time of its
 The same mistake was in three more rules. With a station 4 hours behind, the old rules took its old report as the newest and missed a full disk, and were late for an expiring plan and certificate. They are corrected too.
 The age of an archive's check is not: a clock that has always been slow measures it rightly.
 
+A station's report of itself is made at the scrape, so it gets no lag. With it, a cut-off station 4 hours behind raised `CairnNodeSilent` for itself, and another station's older report hid its full disk for hours.
+No label names a station's own series, but it is the only one whose age stays 0.
+
 **Cost.** If Prometheus is over 3 hours ahead of all stations, every node looks silent. `CairnClockWrong` then names the stations.
 
 ## Progress
@@ -35,7 +38,9 @@ In two written split fleets, the old rule fired at 48 of 72 steps, and the new o
 It also fired 5 minutes after the first capture that followed 2 idle hours. Observations must now have waited for 2 hours.
 
 **Cost.** One more health record in a pass with a release; the simulator has no driver reports, and does not count it. The alert can be late by the time until a robot's next pass, and a robot that returns after days
-and releases old observations defers it once by 2 hours. With only 0.4.0 robots whose backlogs never fall, a split fleet can still raise it.
+and releases old observations defers it once by 2 hours. With only 0.4.0 robots whose backlogs never fall, a split fleet can still raise it:
+their series equal those of a refill. And a restarted station dates a stored report from the future at its own start, so a dead robot with a fast clock defers the alert. In the series that equals a robot that
+restarts and releases the same count again, so the fix belongs in the station, which would have to store when it received the report. Both are expected failures in tests/test_alerts.py, on written series.
 
-**Tests.** Eight cases at the end of tests/alerts_test.yml, of which seven fail with the old rules. Both expected failures asserted what no station can know, and were replaced:
+**Tests.** Nine cases at the end of tests/alerts_test.yml, of which eight fail with the old rules. Both expected failures asserted what no station can know, and were replaced:
 the script now checks the alert, not the station's gauge, and the split fleet has a robot's reports, without which its series are those of a refill.

@@ -51,4 +51,22 @@ Tried: 28 LAS, LAZ and COPC files from laspy, py3dtiles and lidR; six GeoTIFFs f
 - A noisy track of 21 km took 73 s, in the union of its edges' buffers. Simplifying it to 200 vertices first, and widening it by that tolerance, leaves 1 s.
 - Of 37 respellings of a sidecar, the only harmful ones were a kind with spaces or capitals, which no answer would list. A stated kind must now be the fleet's.
 
+## Values that are not elevation
+
+Flat tiles are the dangerous failure: they make ground passable, and hide older true tiles. Each case below gave them in a test before its fix.
+
+| Input | Now |
+| --- | --- |
+| One unlabelled band of floats or signed integers, such as NDVI, slope or a mask | An error that asks for `is_elevation`. Only a description that is a name of elevation, as a whole, needs none; "elevation change" does. |
+| An index or mask in a directory with `--is-elevation true` | An error if all sampled values are from -1 to 1. A slope raster cannot be told from low ground, so there the option is believed. |
+| A border of zeros in a raster without a nodata value | Unknown |
+| A cloud whose heights are above ground | It is stored without tiles, with a warning, if over half of its surface is within 0.25 m of 0 |
+
+The first idea was to accept a unit of length or a vertical coordinate system as proof. A thaw depth has that unit, and a derived raster usually keeps its source's system, from which GDAL reports the unit.
+The cost is that most real elevation models, which have no description, need the option or a sidecar. A cloud's spool is read once more.
+
+Found by reading and left, with a line in the manual: a newer coarse raster hides finer tiles, and a lake that a raster has filled in is flat.
+
+## Speed
+
 The triangulation is 60% of a small cloud's 0.8 s, and Qhull two thirds of that. Locating cells without SciPy could save at most 0.15 s, so it was left.

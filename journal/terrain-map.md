@@ -15,6 +15,7 @@ All figures below use airborne lidar of ice-wedge polygons in Alaska at 1 m (tre
 | Where slopes are computed | In each tile, from its source alone | On a mosaic: every vertical offset is a cliff |
 | A tile's grid | That of its source, in any coordinate system | UTM, by reasoning: a second resampling moves features of 1 to 3 m by a cell |
 | Resampling | The highest of the tile's cell at the centre, and of those whose centres fall in the cell | Nearest neighbour drops single steep cells under a rotation, and most under a coarser resolution |
+| Unknown ground in a coarse cell | The cell is passable only if all of those cells of one tile are known | The centre alone: at 10 m, cells with part of a gap of 20 by 30 m were passable |
 | Overlaps | The highest cost among the tiles that the node lists | The newest tile: the client would repeat the node's rules for future dates and revoked robots, and one flat tile could hide a cliff |
 | Edges | A one-sided difference | Unknown edge cells leave a seam of 2 m between adjacent scans |
 | Encoding | Two bands of `int16` with DEFLATE, 31 KB for a disc of 100 m, which is 2.9% of a cloud of 1.06 MB | LERC: not in every GDAL build |
