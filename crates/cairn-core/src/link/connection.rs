@@ -208,7 +208,10 @@ impl Link {
 
     /// Returns whether the two ends should compare their holdings now.
     pub fn poll_reconciliation(&mut self, context: &Context) -> bool {
-        let period_ms = if self.needs_reconciliation { REPAIR_DELAY_MS } else { context.cycle_ms() / 2 };
+        // The stations' first comparison precedes the records that report a loss, and the revival of what it includes.
+        let is_new_backbone = self.is_backbone() && !has_elapsed(context.now, self.opened_at(), REPAIR_DELAY_MS);
+        let repair_delay_ms = if is_new_backbone { 0 } else { REPAIR_DELAY_MS };
+        let period_ms = if self.needs_reconciliation { repair_delay_ms } else { context.cycle_ms() / 2 };
         let is_due = self.reconciliation_timer.poll(context.now, period_ms);
         self.needs_reconciliation &= !is_due;
         is_due

@@ -31,6 +31,18 @@ fn digest_follows_each_gain_and_loss() {
     assert_eq!(read_item_hashes(&mut station), empty_hashes);
 }
 
+#[test]
+fn news_of_a_wipe_repeats_the_comparison_of_a_new_terrestrial_link_at_once() {
+    let mut station = Harness::new(STATION);
+    station.open_link(SECOND_STATION);
+    station.pass_record(SECOND_STATION, &sign_incarnations(SECOND_STATION, 2, &[2], &[1]));
+    for expected_count in [1, 0] {
+        station.sent.clear();
+        station.advance_clock(1000);
+        assert_eq!(station.sent.iter().filter(|message| matches!(message, Message::Digest(_))).count(), expected_count);
+    }
+}
+
 fn store_scattered_items(station: &mut Harness, item_count: u32) {
     let template = create_item(0);
     for index in 0..item_count {
