@@ -19,6 +19,10 @@ A satellite that is linked to two stations made the same mistake, and uses the s
 Regression 141123 lost such an observation avoidably at 2 of 8 run seeds, and at none after the correction.
 
 Lowering only granted copies took a round trip per window of grants. In seed 12100810 the other carrier had every copy, and the link sent nothing for 28 s.
-Until its first payload, a robot's link therefore ranks its whole queue, and that pass starts after 2 s.
+Until its first payload, a link therefore ranks its whole queue, and that pass starts after 2 s.
+
+**Satellites** had two more such faults, which a tester, a model, found by reading. Each pass began with the smallest copies at risk, although the previous station had receipted them;
+those that a running station has receipted now rank as second copies. And a crosslink carried a cached copy at risk at most as a spare copy, behind the uploads; one that leads to a station now sends it first.
+Their gain was not measured separately.
 
 **Tests.** Both scenarios are regressions. More are in `cairn-core/src/tests/eviction/last_copies/uploads.rs`.

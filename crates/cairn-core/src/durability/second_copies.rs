@@ -3,6 +3,7 @@
 //! Each link queues every last copy, because any link may close or be refused. Before a link sends, its grants for those
 //! that another carrier has meanwhile move behind the other last copies, and they move back if that carrier fails.
 
+use cairn_model::Timestamp;
 use cairn_model::alias::Alias;
 use cairn_model::item::Item;
 use cairn_model::transfer::{Deadline, Priority, TransferClass};
@@ -43,4 +44,13 @@ where
             *priority
         }
     }
+}
+
+/// Applies a ranker of [`create_ranker`] to the grants of `link`, and with `includes_unoffered` to its whole queue.
+pub fn apply_ranker(link: &mut Link, now: Timestamp, rank: impl Fn(&Transfer) -> Priority, includes_unoffered: bool) {
+    // Before the first payload, lowering one window of grants per round trip would take too long (promise 4).
+    if includes_unoffered || (!link.scheduler().has_sent_payload() && link.queue().has_grants()) {
+        link.scheduler_mut().rerank(now, |transfer| Some(rank(transfer)));
+    }
+    link.scheduler_mut().rerank_grants(now, rank);
 }

@@ -108,6 +108,11 @@ impl Carrier {
         Self { undelivered: inventory.custody().intersection(inventory.held()), ..Self::default() }
     }
 
+    /// Returns whether `peer` is a linked station, or a linked satellite that reaches one no later than this one does.
+    pub fn leads_to_station(&self, peer: NodeId) -> bool {
+        self.routes.contains_key(&peer)
+    }
+
     pub fn is_undelivered(&self, alias: Alias) -> bool {
         self.undelivered.contains(alias)
     }

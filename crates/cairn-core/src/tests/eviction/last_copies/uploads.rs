@@ -1,5 +1,6 @@
 //! What an upload may take of the space and air time that scarce copies need after a loss.
 
+use cairn_model::message::Hello;
 use cairn_model::record_body::{PayloadRequest, RelayRequest};
 
 use super::*;
@@ -74,7 +75,7 @@ fn create_robot_with_last_copies() -> Harness {
 }
 
 /// Opens the links to `peers`, and returns the sizes of their first offers.
-fn open_links(node: &mut Harness, peers: [NodeId; 2]) -> [Vec<usize>; 2] {
+fn open_links<const N: usize>(node: &mut Harness, peers: [NodeId; N]) -> [Vec<usize>; N] {
     peers.map(|peer| {
         node.node.handle_event(node.now, Event::LinkOpened { peer });
         poll_offers(node, peer)
@@ -115,13 +116,54 @@ fn second_copy_regains_its_rank_when_its_first_carrier_is_gone_without_an_acknow
     assert_eq!(send_uploads(&mut robot, THIRD_STATION, &mut second_offers, 4), [1, 3, 0, 4]);
 }
 
-#[test]
-fn satellite_sends_each_copy_at_risk_to_one_station_before_any_to_a_second() {
+/// Returns a satellite without links that has the copies at risk 0 to 3, and the upload 4.
+fn create_satellite_with_copies_at_risk() -> Harness {
     let mut satellite = create_node(SATELLITE, THIRD_STATION);
     (0..5).for_each(|sequence| satellite.store_in_custody(sequence));
     satellite.pass_record(THIRD_STATION, &sign_receipt(STATION, 1, &[0, 1, 2, 3]));
     report_wipes(&mut satellite, THIRD_STATION, &[STATION]);
     satellite.pass_event(Event::LinkClosed { peer: THIRD_STATION });
+    satellite
+}
+
+#[test]
+fn satellite_sends_first_the_copies_at_risk_that_no_running_station_has_receipted() {
+    for (is_running, expected) in [(true, [2, 3, 0, 1, 4]), (false, [0, 1, 2, 3, 4])] {
+        let mut satellite = create_satellite_with_copies_at_risk();
+        satellite.open_link(THIRD_STATION);
+        if is_running {
+            let health = sign_record(RecordKind::HEALTH, 0, THIRD_STATION, satellite.now as u64, &());
+            satellite.pass_record(THIRD_STATION, &health);
+        }
+        satellite.pass_record(THIRD_STATION, &sign_receipt(THIRD_STATION, 1, &[0, 1]));
+        satellite.pass_event(Event::LinkClosed { peer: THIRD_STATION });
+        satellite.advance_clock(1000);
+        let [mut offers] = open_links(&mut satellite, [SECOND_STATION]);
+        let missing = Message::Missing(satellite.held.to_encoded()).into_bytes();
+        satellite.node.handle_event(satellite.now, Event::Message { peer: SECOND_STATION, bytes: missing });
+        assert_eq!(send_uploads(&mut satellite, SECOND_STATION, &mut offers, 5), expected);
+    }
+}
+
+#[test]
+fn crosslink_to_an_earlier_satellite_carries_cached_copies_at_risk_before_uploads() {
+    let (mut satellite, peer) = (create_node(SATELLITE, THIRD_STATION), NodeId(6));
+    let member = Member { name: "satellite-1".into(), role: Role::Satellite, is_revoked: false };
+    Arc::make_mut(&mut satellite.config.fleet).nodes.push(member);
+    restart_and_link(&mut satellite, THIRD_STATION);
+    cache_items(&mut satellite, THIRD_STATION, 2..4);
+    report_wipes(&mut satellite, THIRD_STATION, &[STATION, SECOND_STATION]);
+    satellite.pass_event(Event::LinkClosed { peer: THIRD_STATION });
+    satellite.advance_clock(17 * CYCLE_MS);
+    (0..2).for_each(|sequence| satellite.store_in_custody(sequence));
+    satellite.open_link(peer);
+    satellite.pass_message(peer, Message::Hello(Hello { station_delay_s: Some(0), ..Hello::default() }));
+    assert_eq!(satellite.list_offered(), [2, 3, 0, 1].map(|sequence| (sequence, Archive)));
+}
+
+#[test]
+fn satellite_sends_each_copy_at_risk_to_one_station_before_any_to_a_second() {
+    let mut satellite = create_satellite_with_copies_at_risk();
     let [mut first_offers, mut second_offers] = open_links(&mut satellite, [STATION, SECOND_STATION]);
     assert_eq!(send_uploads(&mut satellite, STATION, &mut first_offers, 2), [0, 1]);
     assert_eq!(send_uploads(&mut satellite, SECOND_STATION, &mut second_offers, 5), [2, 3, 0, 1, 4]);
