@@ -28,15 +28,17 @@ So custody has all of the measured gain. The sets gain nothing here, and end a c
 **Design.** At the news of a loss, a node stores the set of copies that it holds. An arrival joins the set while the station recovers, or for 16 cycles, and a copy leaves it when it is saved or gone.
 A copy at risk is in custody. The records, the set and the storage classes change in one transaction. A start adds the held copies to each loss that is still recent, which covers the last arrivals before a crash and migrates 0.4.0's entry.
 
-A store frees cache for a start before the core runs, so it reads that entry itself. It spares what 0.4.0 left at risk in the cache, and frees nothing while the manifest has a revocation that the entry lacks.
+A store frees cache for a start before the core runs, so it reads that entry itself. It spares what 0.4.0 left at risk in the cache and [new downloads](start-frees-unreviewed-download.md), and frees nothing while the manifest has a revocation that the entry lacks.
 
 A named capture used to precede last copies, and now follows them. [Second copies](overlapping-passes-repeat-last-copies.md) have their own entry.
 
 **A failed attempt.** Captures no longer displace copies with one receipt, so the limit on downloads at first counted those too. In seed 12101558 a robot then took nothing from two passes, for 85 s and 60 s, which breaks promise 4.
-The limit again counts only copies without a receipt.
+The limit then counted only copies without a receipt. So while one station ran, downloads filled a new robot: on real processes it held 29 copies at risk, and refused every capture.
+Now those with a receipt count too, but allow each link's first payload. The same robot holds 25, and takes 4 captures. It exceeds half because after one loss a download is at risk only once its receipt arrives, a pass later.
 
 **Result.** 0.4.0 wrote the scenarios of search seeds 12100000 to 12102999, and both builds simulated those files at the same run seeds.
-The new build also had other fixes of 0.5.0, and lacked the last two of uploads. With those, the 29 scenarios in which 0.4.0 loses anything lose 236 (paired standard error 9). So the losses have not measurably changed.
+The new build also had other fixes of 0.5.0, and lacked the last two of uploads. With those, the 29 scenarios in which 0.4.0 loses anything lose 236 (paired standard error 9). So this design has not measurably changed the losses.
+With the later fixes of satellites and of [the refill](refill-waits-for-second-comparison.md), those 29 lose 193; the refill of one scenario accounts for 39 of the difference.
 
 | | 0.4.0 | Sets and custody |
 | --- | --- | --- |
@@ -46,8 +48,22 @@ The new build also had other fixes of 0.5.0, and lacked the last two of uploads.
 
 **Cost.**
 
-- While only one station holds a full robot's cache, the robot [refuses captures](one-receipt-leaves-store-in-custody.md), and a full satellite refuses uploads. Downloads can fill it meanwhile.
+- While only one station holds a full robot's cache, the robot [refuses captures](one-receipt-leaves-store-in-custody.md), and a full satellite refuses uploads. A robot whose copies at risk fill half of its store gets one payload per pass.
 - To a new robot, or one from 0.3.0, two old revocations are [news](late-news-refuses-captures.md): its copies are in custody until their receipts arrive.
 - A node whose custody or unjudged revocation leaves nothing to free does not start on a disk that has lost its reserved space too.
+
+**On real processes.** A tester, a model, ran each case once. A robot had 22 copies in a store for 29.
+
+| Case | 0.4.0 | Sets and custody |
+| --- | --- | --- |
+| Two revocations 400 cycles apart, restarts, a clock 30 days fast, then captures: copies left | 0 | 22 |
+| A robot of 0.4.0 with 15 of 22 in custody is upgraded on a full disk, and captures: copies that it restores to a wiped station of 0.4.0 | | 22 |
+| Two wiped stations with simultaneous links: second copies sent before the last of 20 had a first | 19 | 0, also to stations of 0.4.0 |
+
+In the last case, one or two captures left before the robot heard of the wipes.
+
+**Regression 329626 can fail by chance.** One build lost observation 92 at run seed 24, and the checker called that avoidable, because wiped station-1 had not got it back by its deadline.
+Every pass of station-1 was full meanwhile. When the last two holders chose what to send and to evict, a wiped station that was still down had a valid receipt for it.
+We found no wrong decision. The scenario loses about 0.6 observations per run with 0.4.0 too, although in 120 runs none that the checker blames.
 
 **Tests.** `cairn-core/src/tests/eviction/last_copies/`, `cairn-store/tests/store/early_eviction.rs`, and `tests/cases/full_robot_frees_copies_at_risk.py` on real processes.

@@ -49,8 +49,10 @@ with (
         fleet.stop_node("robot-1", signal.SIGTERM)
         os.truncate(f"{data_directory}/ballast", 0)
         subprocess.run(f"cat /dev/zero > {data_directory}/other.log", shell=True, stderr=subprocess.DEVNULL)
-        fleet.start_node("robot-1")
+        has_started = fleet.start_node("robot-1")
         fleet.stop_node("robot-1")
+        if not has_started and "is full; free some space" not in (log := fleet.read_log("robot-1")):
+            problems.append(f"the failed start says {log.splitlines()[-1]!r}")
         os.remove(f"{data_directory}/other.log")
         require_setup(fleet.start_node("robot-1"), "a start with free space")
         if count_copies() < len(ids):

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use crate::Timestamp;
-use crate::alias::EncodedAliasSet;
+use crate::alias::{AliasSet, AliasSetError, EncodedAliasSet};
 
 /// The key of the entry whose value is a [`StoredLosses`].
 pub const STATION_LOSSES_KEY: &[u8] = b"w";
@@ -24,10 +24,28 @@ pub struct StoredLosses {
     /// The held copies that each loss of `heard_at` can include, and that have not been saved since.
     #[prost(btree_map = "uint32, message", tag = "7")]
     pub included: BTreeMap<u32, EncodedAliasSet>,
+    /// The payloads that the stations' records name as lost.
+    #[prost(message, required, tag = "8")]
+    pub named: EncodedAliasSet,
+    /// While an arrival can join `included`: the held copies that the node has compared with the losses.
+    #[prost(message, optional, tag = "9")]
+    pub reviewed: Option<EncodedAliasSet>,
     /// Only from release 0.4.0: `heard_at` less the time of that news on the peers' clocks.
     #[prost(btree_map = "uint32, sint64", tag = "15")]
     pub heard_differences_ms: BTreeMap<u32, i64>,
     /// Only from release 0.4.0: the losses that it would have dated by the next reading of a peer's clock.
     #[prost(uint32, repeated, tag = "16")]
     pub undated: Vec<u32>,
+}
+
+impl StoredLosses {
+    /// Returns the members of `cache` that cannot be at risk. A download is stored as cache, and enters custody only in a
+    /// later transaction, which a crash or a full disk can prevent.
+    pub fn filter_evictable(&self, cache: &AliasSet) -> Result<AliasSet, AliasSetError> {
+        let evictable = cache.difference(&self.at_risk.to_set()?).difference(&self.named.to_set()?);
+        Ok(match &self.reviewed {
+            Some(reviewed) => evictable.intersection(&reviewed.to_set()?),
+            None => evictable,
+        })
+    }
 }

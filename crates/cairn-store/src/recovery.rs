@@ -16,6 +16,7 @@ mod salvage;
 mod triage;
 
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -119,18 +120,21 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
         Recovery::new(config, &directory, &records, index_file)?.recover_index(thoroughness)
     };
     let first_result = loop {
-        let result = directory.retry_with_reserved_space(|is_disk_full| open_index(&mut index_file, is_disk_full));
-        if !result.as_ref().is_err_and(StoreError::is_storage_full) {
-            break result;
-        }
+        let cause = match directory.retry_with_reserved_space(|is_full| open_index(&mut index_file, is_full)) {
+            Err(error) if error.is_storage_full() => error,
+            result => break result,
+        };
         match make_room_for_start(config, &records, &index_file) {
-            Ok(true) => {}
-            Ok(false) => break result,
-            Err(error) => {
-                tracing::warn!(%error, "cannot free cache for the start");
-                break result;
-            }
+            Ok(true) => continue,
+            Ok(false) => {}
+            Err(error) => tracing::warn!(%error, "cannot free cache for the start"),
         }
+        let message = format!(
+            "the disk of data directory {:?} is full; free some space on it, because a start deletes no unsaved \
+             observation, possible last copy or archived payload ({cause})",
+            config.directory
+        );
+        return Err(io::Error::new(io::ErrorKind::StorageFull, message).into());
     };
     if let Err(error @ StoreError::IndexUnreadable(_)) = &first_result {
         check_read_timeout(&config.directory, is_forced, error)?;

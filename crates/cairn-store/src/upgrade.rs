@@ -6,6 +6,7 @@
 use std::io;
 use std::path::Path;
 
+use cairn_model::alias::AliasSet;
 use cairn_model::fleet::Role;
 use cairn_model::station_losses::{STATION_LOSSES_KEY, StoredLosses};
 use rusqlite::Connection;
@@ -70,10 +71,11 @@ pub fn list_evictable_records(connection: &Connection, config: &StoreConfig) -> 
         );
         return Ok(locations);
     }
-    let mut kept = read_alias_set(connection, "custody")?;
-    kept.insert_all(&losses.at_risk.to_set().map_err(StoreError::from_index_damage)?);
     visit_rows(connection, "WHERE chunks IS NULL ORDER BY arrival", [], |row| locations.push(row.location))?;
-    locations.retain(|location| !kept.contains(location.alias));
+    let held = AliasSet::from_iter(locations.iter().map(|location| location.alias));
+    let cache = held.difference(&read_alias_set(connection, "custody")?);
+    let evictable = losses.filter_evictable(&cache).map_err(StoreError::from_index_damage)?;
+    locations.retain(|location| evictable.contains(location.alias));
     locations.sort_by_key(|location| location.alias.stream.source() == config.node);
     Ok(locations)
 }

@@ -71,7 +71,10 @@ pub struct Exposure {
 
 impl LossTracker {
     pub fn to_stored(&self, at_risk: &AliasSet) -> StoredLosses {
+        let mut named = AliasSet::new();
+        self.records.values().for_each(|(record, _)| named.insert_all(&decode_lost(record)));
         StoredLosses {
+            named: named.to_encoded(),
             heard_at: self.heard_at.iter().map(|(station, time)| (station.0.into(), *time)).collect(),
             revoked: self.revoked.iter().map(|station| station.0.into()).collect(),
             at_risk: at_risk.to_encoded(),
@@ -222,6 +225,10 @@ impl LossTracker {
 impl Exposure {
     pub fn count_stations(&self) -> usize {
         self.losses.len()
+    }
+
+    pub fn has_unnamed_loss(&self) -> bool {
+        self.heard_at.is_some()
     }
 
     /// Returns whether this node has no health record that `station` signed after the latest unnamed loss. That station

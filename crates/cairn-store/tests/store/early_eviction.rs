@@ -108,3 +108,22 @@ fn a_start_frees_no_cache_until_the_node_has_compared_it_with_a_revocation() {
         assert_eq!(start_on_full_disk(disk, &StoredLosses { revoked, ..StoredLosses::default() }), expected);
     }
 }
+
+#[test]
+fn a_start_frees_no_download_that_the_node_has_yet_to_compare_with_a_loss() {
+    let named = StoredLosses { named: create_set([0]).to_encoded(), ..StoredLosses::default() };
+    let unnamed = StoredLosses { reviewed: Some(create_set([2]).to_encoded()), ..StoredLosses::default() };
+    for losses in [named, unnamed] {
+        let (disk, _) = create_disk();
+        receive_sample(&disk.open_store(), &Sample::new(2, 1000)).unwrap();
+        assert_eq!(start_on_full_disk(disk, &losses), (true, vec![0, 1]));
+    }
+}
+
+#[test]
+fn a_start_that_can_free_too_little_names_the_cause() {
+    let (mut disk, _) = create_disk();
+    inject_full_disk(&mut disk).store(2, Ordering::SeqCst);
+    let error = Store::open(&disk.config).err().unwrap();
+    assert!(error.is_storage_full() && error.to_string().contains("is full; free some space on it"), "{error}");
+}

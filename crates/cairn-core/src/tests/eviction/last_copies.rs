@@ -8,10 +8,12 @@ mod uploads;
 use std::sync::Arc;
 
 use cairn_model::alias::{AliasSet, StreamId};
+use cairn_model::claim::{DiskHistory, Incarnations};
 use cairn_model::fleet::{Member, Role};
 use cairn_model::item::Item;
 use cairn_model::message::RecordList;
 use cairn_model::record_body::StoredLease;
+use cairn_model::station_losses::StoredLosses;
 use cairn_model::transfer::TransferClass::{Archive, Delivery};
 
 use super::*;
@@ -426,4 +428,40 @@ fn first_delivery_of_a_link_takes_the_share_of_another_links_stalled_grant_after
         robot.advance_clock(delay_ms);
         assert_eq!(offer_item(&mut robot, THIRD_STATION, sequence, Delivery), expected, "{delay_ms}");
     }
+}
+
+/// Returns what a start on a full disk may free of the cache, if `sequence` arrived after the last transaction.
+fn list_evictable_after_crash(node: &Harness, sequence: u32) -> Vec<u32> {
+    let losses = StoredLosses::decode(&node.entries[&EntryKey::StationLosses.to_bytes()][..]).unwrap();
+    let mut cache = node.held.difference(&node.list_custody().into_iter().map(create_alias).collect());
+    cache.insert(create_alias(sequence));
+    losses.filter_evictable(&cache).unwrap().iter().map(|alias| alias.sequence).collect()
+}
+
+#[test]
+fn start_on_a_full_disk_may_free_no_download_that_a_recent_loss_can_include_before_its_review() {
+    for (id, peer) in [(SECOND_ROBOT, SATELLITE), (SATELLITE, THIRD_STATION)] {
+        let mut node = create_node(id, peer);
+        cache_items(&mut node, peer, 0..1);
+        report_wipes(&mut node, peer, &[STATION]);
+        assert_eq!(list_evictable_after_crash(&node, 1), [0], "{id:?}");
+        cache_items(&mut node, peer, 1..2);
+        restart_and_link(&mut node, peer);
+        assert_eq!(list_evictable_after_crash(&node, 2), [0, 1], "{id:?}");
+        node.reopen_link(peer, 17 * CYCLE_MS);
+        cache_items(&mut node, peer, 2..3);
+        node.advance_clock(400_000);
+        assert_eq!(list_evictable_after_crash(&node, 3), [0, 1, 2, 3], "{id:?}");
+    }
+}
+
+#[test]
+fn start_on_a_full_disk_may_free_no_download_that_a_station_has_named_as_lost() {
+    let mut robot = create_node(SECOND_ROBOT, SATELLITE);
+    for (version, lost) in [(2, None), (3, Some(create_alias(1)))] {
+        let history = DiskHistory { lost: AliasSet::from_iter(lost).to_encoded(), ..DiskHistory::default() };
+        let body = Incarnations { valid: vec![1], revoked: Vec::new(), history: Some(history) };
+        robot.pass_record(SATELLITE, &sign_record(RecordKind::INCARNATIONS, 0, STATION, version, &body));
+    }
+    assert_eq!([1, 2].map(|sequence| list_evictable_after_crash(&robot, sequence)), [vec![], vec![2]]);
 }

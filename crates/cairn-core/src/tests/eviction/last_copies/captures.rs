@@ -164,3 +164,21 @@ fn offers_after_the_news_leave_half_of_the_space_outside_custody_to_captures() {
         assert_eq!(grant_count, expected_grant_count, "entry_count {entry_count}, capture_count {capture_count}");
     }
 }
+
+#[test]
+fn downloads_with_one_receipt_leave_half_of_the_store_to_captures_but_for_the_first_of_each_pass() {
+    let mut robot = create_node(SECOND_ROBOT, SATELLITE);
+    report_wipes(&mut robot, SATELLITE, &[STATION]);
+    let mut sequences = 0..;
+    for expected_count in [11, 12] {
+        for sequence in sequences.by_ref().take(20) {
+            if offer_item(&mut robot, SATELLITE, sequence, Delivery) == OfferStatus::Granted {
+                cache_items(&mut robot, SATELLITE, sequence..sequence + 1);
+                robot.pass_record(SATELLITE, &sign_receipt(THIRD_STATION, 1, &Vec::from_iter(0..40)));
+            }
+        }
+        assert_eq!(robot.list_custody().len(), expected_count);
+        robot.reopen_link(SATELLITE, 1000);
+    }
+    assert_eq!(count_admitted_puts(&mut robot), 8);
+}
