@@ -369,3 +369,27 @@ fn a_list_beyond_the_size_limit_is_a_gap_for_its_readers_until_it_shrinks() {
     fleet.run_seconds(5);
     assert!(!has_gap(&fleet, SECOND_STATION, 3));
 }
+
+/// Returns whether the second station has a gap after reading a list of `aliases`, whose payloads it holds.
+fn has_gap_for_held_list(aliases: AliasSet) -> bool {
+    let mut fleet = TestFleet::new();
+    let hole = age_pending_hole(&mut fleet);
+    let mut list = fleet.get_node(STATION).exchange.published_pending().to_vec();
+    list[0].aliases = aliases.to_encoded();
+    fleet.get_node(STATION).exchange.set_station_pending(NodeId(9), list, &AliasSet::new());
+    fleet.run_seconds(5);
+    fleet.get_node(SECOND_STATION).payloads.insert(hole);
+    fleet.get_node(SECOND_STATION).payloads.insert_all(&aliases);
+    fleet.share_pending_list(STATION, SECOND_STATION);
+    fleet.run_seconds(5);
+    has_gap(&fleet, SECOND_STATION, 3)
+}
+
+/// An open bug: a summary names no alias beyond its size limit, so its reader cannot tell that it has them all.
+#[test]
+#[should_panic(expected = "a station that holds every listed payload has a gap")]
+fn a_list_beyond_the_size_limit_is_no_gap_for_a_reader_that_holds_its_payloads() {
+    let aliases = create_scattered_aliases(StreamId::new(SCOUT, 99));
+    assert!(!has_gap_for_held_list(aliases.select_first(1000)), "the control has a gap");
+    assert!(!has_gap_for_held_list(aliases), "a station that holds every listed payload has a gap");
+}
