@@ -1,4 +1,5 @@
-//! How this node's clock differs from those of its recent peers. The result only raises a warning (invariant I9).
+//! How this node's clock differs from those of its recent peers. The result raises a warning, and makes a station date
+//! its states earlier (invariant I9).
 
 use std::collections::VecDeque;
 

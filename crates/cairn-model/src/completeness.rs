@@ -59,6 +59,9 @@ pub struct ClaimBasis {
     /// The states of the others are at most this much older than the claim's `through`.
     #[prost(uint64, tag = "2")]
     pub delay_ms: u64,
+    /// The station lacked old headers that others have, so its claim says nothing against one with the whole history.
+    #[prost(bool, tag = "3")]
+    pub lacks_history: bool,
 }
 
 /// What the other stations' states permit a station to claim.

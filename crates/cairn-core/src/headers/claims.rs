@@ -20,9 +20,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_model::Timestamp;
 use cairn_model::completeness::{
-    COMPLETENESS_VERSION, ClaimBounds, CompletenessMark, HeaderExtent, KindSince, UNLIMITED_SINCE, find_latest_gap,
+    COMPLETENESS_VERSION, ClaimBasis, ClaimBounds, CompletenessMark, HeaderExtent, KindSince, UNLIMITED_SINCE,
+    find_latest_gap,
 };
-use cairn_model::fleet::NodeId;
+use cairn_model::fleet::{NodeId, Role};
 use cairn_model::grid::{Resolution, Tile};
 use cairn_model::header_block::HeaderBlock;
 use cairn_model::header_message::{GridIndexList, HeaderClaim};
@@ -35,6 +36,8 @@ use crate::timer::has_elapsed;
 
 /// A robot keeps this many marks, so that an area that has left its scope keeps its last statement for some hours.
 const MAX_MARK_COUNT: usize = 16;
+/// A satellite prefers a claim that is this much older to that of a station which lacks history.
+const HISTORY_PREFERENCE_CYCLES: i64 = 2;
 /// A station's claim ends this long before the present, because the report of a completed write takes time.
 const REPORT_MARGIN_MS: i64 = 2000;
 /// A station writes at least this often while it has a peer to send claims to.
@@ -122,6 +125,26 @@ pub fn reconcile_clocks(mut claim: HeaderClaim, now: Timestamp) -> Option<Header
     let earliest_through = through.checked_add(offset_ms.min(0))?;
     claim.history_tiles.take_if(|_| earliest_through < claim.history_valid_from);
     (earliest_through >= claim.valid_from).then_some(HeaderClaim { through, ..claim })
+}
+
+/// Returns whether a satellite repeats `claim`, which a peer of `sender_role` has sent, in place of `own`.
+pub fn should_replace_claim(
+    own: &HeaderClaim,
+    claim: &HeaderClaim,
+    sender_role: Role,
+    cycle_ms: i64,
+    now: Timestamp,
+) -> bool {
+    // One refilling station would otherwise stop the robots of every satellite that passes it.
+    let [own_bonus_ms, bonus_ms] = [own, claim].map(|claim| {
+        let lacks_history = claim.basis.as_ref().is_some_and(|basis| basis.lacks_history);
+        if lacks_history { 0 } else { HISTORY_PREFERENCE_CYCLES * cycle_ms }
+    });
+    // A station that has not heard of the others for a while has an older claim than the last one had.
+    let is_own_source = sender_role == Role::Station && own.station == claim.station;
+    (is_own_source && own_bonus_ms <= bonus_ms)
+        || own.through.saturating_add(own_bonus_ms) < claim.through.saturating_add(bonus_ms)
+        || own.through > now
 }
 
 fn iter_gap_tiles<'a>(
@@ -259,7 +282,7 @@ impl StationClaims {
             kinds,
             history_tiles: GridIndexList::new(history_tiles.map(|tile| tile.0)),
             history_valid_from: self.history_valid_from,
-            basis: Some(bounds.basis.clone()),
+            basis: Some(ClaimBasis { lacks_history: bounds.since != UNLIMITED_SINCE, ..bounds.basis.clone() }),
             version: COMPLETENESS_VERSION,
             ..HeaderClaim::default()
         })

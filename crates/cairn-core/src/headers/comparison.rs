@@ -3,9 +3,11 @@
 
 use cairn_model::alias::AliasSet;
 use cairn_model::header_block::{BlockKey, HeaderBlock};
+use cairn_model::value::KindSet;
 
 use super::copies::COPY_ALIAS_COUNT;
 use super::index::HeaderIndex;
+use super::rules::HeaderRules;
 use crate::timer::Timer;
 
 #[derive(Default)]
@@ -15,6 +17,9 @@ pub struct Comparison {
     pub age_timer: Timer,
     /// The members of the blocks that have left the index since the station last took them.
     pub deleted: AliasSet,
+    /// The deleted summaries that other stations still list, and whose payloads this one lacks. They are stored, because
+    /// a full station has no space to fetch them again and learn that none is of a distinct kind.
+    pub deleted_summaries: AliasSet,
     /// What other stations have requested and the table lacks, before and after the comparison with the payloads.
     requested: AliasSet,
     uncopied: AliasSet,
@@ -23,9 +28,22 @@ pub struct Comparison {
 }
 
 impl Comparison {
-    pub fn record_deletion(&mut self, key: BlockKey, block: &HeaderBlock) {
-        let bits = self.deleted.get_word(key.stream, key.index) | block.get_member_bits();
-        self.deleted.set_word(key.stream, key.index, bits);
+    /// Forgets what depends on the manifest. `previous_summary_kinds` are the kinds that were not distinct before `rules`.
+    pub fn restart(&mut self, previous_summary_kinds: KindSet, is_renumbered: bool, rules: &HeaderRules) {
+        let previous = std::mem::take(self);
+        if !is_renumbered && previous_summary_kinds.0 & rules.distinct_kinds().0 == 0 {
+            self.deleted_summaries = previous.deleted_summaries;
+        }
+    }
+
+    /// A summary whose kind has become distinct does not count, because its deletion leaves no [gap](super::pending).
+    pub fn record_deletion(&mut self, key: BlockKey, block: &HeaderBlock, rules: &HeaderRules) {
+        let bits = block.get_sufficient_bits(rules.distinct_kinds());
+        let is_retracted = rules.is_retracted(key.stream.source(), block.earliest_at, block.latest_at);
+        let summary_bits = if is_retracted { 0 } else { bits & block.summary_bits };
+        for (aliases, bits) in [(&mut self.deleted, bits), (&mut self.deleted_summaries, summary_bits)] {
+            aliases.set_word(key.stream, key.index, aliases.get_word(key.stream, key.index) | bits);
+        }
     }
 
     pub fn add_requested(&mut self, aliases: &AliasSet, index: &HeaderIndex) {

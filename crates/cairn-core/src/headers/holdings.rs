@@ -101,12 +101,13 @@ impl HeaderExchange {
         Some(Holdings { copied_at, recent, old, old_until })
     }
 
-    /// Removes the aliases that are in the table, that it has [trimmed](super::trimmed), or that are [gaps](super::pending)
-    /// of their own zones.
+    /// Removes the aliases that are in the table, that it has [trimmed](super::trimmed), that are [gaps](super::pending)
+    /// of their own zones, or whose summaries it has deleted.
     pub fn remove_known(&self, aliases: &mut AliasSet) {
         if !aliases.is_empty() {
             *aliases = aliases.difference(self.table.index().known()).difference(self.table.pending().listed());
             aliases.remove_all(self.table.trimmed().aliases());
+            aliases.remove_all(&self.table.comparison().deleted_summaries);
         }
     }
 
@@ -118,6 +119,12 @@ impl HeaderExchange {
     /// Returns the aliases that a station's table has deleted since the last call.
     pub fn take_deleted(&mut self) -> AliasSet {
         std::mem::take(&mut self.table.split_comparison().1.deleted)
+    }
+
+    /// Forgets the deleted summaries that are not among `needed`.
+    pub fn retain_deleted_summaries(&mut self, needed: &AliasSet) {
+        let comparison = self.table.split_comparison().1;
+        comparison.deleted_summaries = comparison.deleted_summaries.intersection(needed);
     }
 
     /// Repeats the request to the linked `station`, and names in it the newest of `lacking` to get them at any age.

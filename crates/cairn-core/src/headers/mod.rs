@@ -492,7 +492,8 @@ impl HeaderExchange {
         if let Some(link) = self.links.get_mut(&peer)
             && let Some(claim) = link.receiver_mut().take_claim()
         {
-            self.table.accept_claim(claim, &link.get_requested_scope(&self.table), link.peer_role(), &self.rules, now);
+            let scope = link.get_requested_scope(&self.table);
+            self.table.accept_claim(claim, &scope, link.peer_role(), self.settings.cycle_ms, &self.rules, now);
         }
     }
 

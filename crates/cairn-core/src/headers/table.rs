@@ -25,7 +25,7 @@ use cairn_model::value::KindSet;
 use cairn_model::zone::Zone;
 use prost::Message as _;
 
-use super::claims::{Claims, Omissions, RobotMarks, StationClaims, remove_summary_kinds};
+use super::claims::{Claims, Omissions, RobotMarks, StationClaims, remove_summary_kinds, should_replace_claim};
 use super::comparison::Comparison;
 use super::copies::{PayloadCopies, PayloadCopy, PayloadSource};
 use super::eviction::{SourceLimits, lift_declared_limits, select_victims};
@@ -87,6 +87,9 @@ struct StoredState {
     repeated_claim: Option<HeaderClaim>,
     #[prost(uint64, tag = "15")]
     repeated_summary_kinds: u64,
+    /// [`Comparison::deleted_summaries`].
+    #[prost(message, optional, tag = "16")]
+    deleted_summaries: Option<EncodedAliasSet>,
 }
 
 enum LocalWrite {
@@ -203,6 +206,9 @@ impl HeaderTable {
             claims.clear();
         }
         let is_renumbered = find_renumbered_kinds(&restored.marks.kind_hashes, rules.kind_hashes()).0 != 0;
+        let mut comparison = Comparison::default();
+        comparison.deleted_summaries = state.deleted_summaries.take().unwrap_or_default().to_set().unwrap_or_default();
+        comparison.restart(KindSet(state.all_kinds & !state.distinct_kinds), is_renumbered, rules);
         if is_undone || is_renumbered || state.distinct_kinds != rules.distinct_kinds().0 {
             state = StoredState::default();
         } else if state.all_kinds != rules.get_all_kinds().0 {
@@ -231,7 +237,7 @@ impl HeaderTable {
             skipped_until: Omissions::from_encoded(&state.skipped_until),
             copies: PayloadCopies::new(archived, state.copied, KindSet(state.copied_kinds)),
             uncopied_tiles: BTreeSet::new(),
-            comparison: Comparison::default(),
+            comparison,
             pending,
             has_outdated_gaps: true,
             pending_deletions: Vec::new(),
@@ -290,6 +296,10 @@ impl HeaderTable {
 
     pub fn pending(&self) -> &PendingList {
         &self.pending
+    }
+
+    pub fn comparison(&self) -> &Comparison {
+        &self.comparison
     }
 
     pub fn split_comparison(&mut self) -> (&HeaderIndex, &mut Comparison) {
@@ -389,7 +399,7 @@ impl HeaderTable {
             self.clear_skipped(rules);
             self.trimmed.clear();
             self.copies.restart_copies(held);
-            self.comparison = Comparison::default();
+            self.comparison.restart(previous.get_summary_kinds(), self.renumbered_kinds.0 != 0, rules);
             (self.is_write_outdated, self.needs_update) = (true, true);
             if let Claims::Station(claims) = &mut self.claims {
                 claims.clear_history();
@@ -619,6 +629,7 @@ impl HeaderTable {
         mut claim: HeaderClaim,
         scope: &Scope,
         sender_role: Role,
+        cycle_ms: i64,
         rules: &HeaderRules,
         now: Timestamp,
     ) {
@@ -630,12 +641,7 @@ impl HeaderTable {
         match &mut self.claims {
             _ if self.renumbered_kinds.0 != 0 => {}
             Claims::Satellite(own) if sender_role != Role::Robot => {
-                // A station that has not heard of the others for a while has an older claim than the last one had.
-                let is_replaced = |(own, _): &(HeaderClaim, KindSet)| {
-                    let is_own_source = sender_role == Role::Station && own.station == claim.station;
-                    is_own_source || own.through < claim.through || own.through > now
-                };
-                if own.as_ref().is_none_or(is_replaced) {
+                if own.as_ref().is_none_or(|(own, _)| should_replace_claim(own, &claim, sender_role, cycle_ms, now)) {
                     *own = Some((claim, rules.get_summary_kinds()));
                     self.needs_update = true;
                 }
@@ -810,7 +816,7 @@ impl HeaderTable {
                 has_deletions = true;
             }
             if matches!(self.claims, Claims::Station(_)) {
-                self.comparison.record_deletion(*key, &block);
+                self.comparison.record_deletion(*key, &block, rules);
                 self.pending.add_block(*key, block);
                 self.has_outdated_gaps = true;
             }
@@ -899,6 +905,9 @@ impl HeaderTable {
             written_at: now,
             pending: self.pending.to_encoded(),
             exemptions: self.retracted.to_stored(),
+            deleted_summaries: Some(&self.comparison.deleted_summaries)
+                .filter(|it| !it.is_empty())
+                .map(AliasSet::to_encoded),
             ..StoredState::default()
         };
         if !self.skipped_until.is_empty() {

@@ -11,12 +11,16 @@ use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
 use cairn_model::completeness::{ClaimBasis, ClaimBounds, UNLIMITED_SINCE};
 use cairn_model::fleet::NodeId;
+use smallvec::SmallVec;
 
 use crate::durability::archive::HeaderLoss;
 use crate::timer::has_elapsed;
 
 /// Bounds the states of one station that wait for headers.
 const MAX_WAITING_STATE_COUNT: usize = 8;
+
+/// One value per station. Each tick builds several, which allocate nothing in a fleet of the usual size.
+pub type PerStation<T> = SmallVec<[T; 16]>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Horizon {
@@ -126,6 +130,11 @@ pub struct Horizons {
 impl Horizons {
     pub fn new(started_at: Timestamp) -> Self {
         Self { started_at, has_compared: false, peers: BTreeMap::new(), unrepaired: HeaderLoss::All }
+    }
+
+    /// Returns the successor that has no horizons. A comparison since the start still counts: it would have revealed a rollback.
+    pub fn restart(&self, now: Timestamp) -> Self {
+        Self { has_compared: self.has_compared, ..Self::new(now) }
     }
 
     /// Takes the other unrevoked stations.
@@ -240,9 +249,9 @@ impl Horizons {
         (stations, lacking)
     }
 
-    fn list_horizons(&self, own: NodeId, own_loss: HeaderLoss, limits: HorizonLimits) -> Vec<(NodeId, Horizon)> {
+    fn list_horizons(&self, own: NodeId, own_loss: HeaderLoss, limits: HorizonLimits) -> PerStation<(NodeId, Horizon)> {
         let mut horizons =
-            Vec::from_iter(self.peers.iter().map(|(station, peer)| (*station, peer.get_horizon(limits))));
+            PerStation::from_iter(self.peers.iter().map(|(station, peer)| (*station, peer.get_horizon(limits))));
         horizons.push((own, if own_loss == HeaderLoss::All { Horizon::NONE } else { Horizon::UNLIMITED }));
         horizons.sort_unstable();
         horizons
@@ -260,7 +269,7 @@ impl Horizons {
             return None;
         }
         let horizons = self.list_horizons(own, own_loss, limits);
-        let sort_times = |mut times: Vec<Timestamp>| {
+        let sort_times = |mut times: PerStation<Timestamp>| {
             times.sort_unstable();
             times
         };
@@ -276,11 +285,13 @@ impl Horizons {
         // Otherwise every claim would name the station whose state happens to be the oldest.
         let first_heard = *times.iter().find(|time| **time >= latest - limits.grace_ms)?;
         let through = if first_heard == Timestamp::MAX { first_heard } else { first_heard.min(latest) };
-        let (heard, unheard): (Vec<_>, Vec<_>) = horizons.into_iter().partition(|(_, it)| it.until >= through);
+        let (heard, unheard): (PerStation<_>, PerStation<_>) =
+            horizons.into_iter().partition(|(_, it)| it.until >= through);
         let delays_ms = heard.iter().map(|(_, horizon)| through.saturating_sub(horizon.state_at).max(0) as u64);
         let basis = ClaimBasis {
             unheard_stations: unheard.iter().map(|(station, _)| station.0.into()).collect(),
             delay_ms: delays_ms.max().unwrap_or(0),
+            lacks_history: false,
         };
         let counted = self.peers.values().filter(|peer| peer.is_running(limits) || peer.recent.until >= through);
         let since = counted.filter_map(|peer| peer.find_overdue_history(limits)).max().unwrap_or(UNLIMITED_SINCE);

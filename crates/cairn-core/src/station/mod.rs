@@ -679,7 +679,7 @@ impl RoleHandler for Station {
     fn handle_fleet_change(&mut self, services: &mut Services, has_new_values: bool) {
         self.topology.compute_routes(&services.context);
         self.archive.handle_fleet_change(&services.create_archive_view());
-        self.states.check_validity(services);
+        self.states.check_validity(&self.archive, services);
         if has_new_values {
             self.flood_order = FloodOrder::default();
             self.handle_candidate_change(services);

@@ -17,7 +17,7 @@ use cairn_model::plan::Contact;
 use cairn_model::record::{Record, RecordKind};
 use prost::Message as _;
 
-use super::horizons::{Horizon, HorizonLimits, Horizons, WaitingState};
+use super::horizons::{Horizon, HorizonLimits, Horizons, PerStation, WaitingState};
 use super::topology::Topology;
 use crate::context::Context;
 use crate::durability::archive::{Archive, HeaderLoss};
@@ -48,6 +48,9 @@ struct StationState {
     /// By the author's clock.
     #[prost(int64, tag = "1")]
     signed_at: Timestamp,
+    /// How far the author's clock is ahead of most of its peers'. `None` if none has stated its clock.
+    #[prost(uint64, optional, tag = "13")]
+    clock_lead_ms: Option<u64>,
     /// The state covers every payload that the author held this long before `signed_at`.
     #[prost(uint64, tag = "2")]
     lag_ms: u64,
@@ -111,6 +114,19 @@ fn is_rolled_back(services: &Services, station: NodeId) -> bool {
     services.records.iter_conflicts().any(|record| record.key.author == station)
 }
 
+/// Returns what the other stations' latest states list, or `None` if this station waits for the first of them.
+fn collect_listed(services: &Services) -> Option<AliasSet> {
+    let Services { context, records, .. } = services;
+    let mut listed = (context.fleet().iter_role(Role::Station).count() == 1).then(AliasSet::new);
+    for record in records.iter_kind(RecordKind::STATION_STATE).filter(|record| record.key.author != context.id()) {
+        let StationState { recent, old, .. } = StationState::decode(record.body()).unwrap_or_default();
+        for aliases in [recent, old] {
+            listed.get_or_insert_default().insert_all(&aliases.to_set().unwrap_or_default());
+        }
+    }
+    listed
+}
+
 impl StateExchange {
     pub fn new(services: &Services) -> Self {
         let now = services.context.now;
@@ -137,11 +153,13 @@ impl StateExchange {
     }
 
     /// Forgets the horizons if the clock has stepped back, or if the manifest has changed which headers a table keeps.
-    pub fn check_validity(&mut self, services: &mut Services) {
+    pub fn check_validity(&mut self, archive: &Archive, services: &mut Services) {
         let (now, rules_digest) = (services.context.now, services.headers.compute_rules_digest());
         let previous = std::mem::replace(&mut self.clock_read_at, now);
         if rules_digest != self.rules_digest || (now < previous && has_stepped(previous, now)) {
-            *self = Self { echoes: std::mem::take(&mut self.echoes), ..Self::new(services) };
+            // A recovering station may have been repaired without the headers that the new rules need.
+            let horizons = if archive.is_recovering() { Horizons::new(now) } else { self.horizons.restart(now) };
+            *self = Self { horizons, echoes: std::mem::take(&mut self.echoes), ..Self::new(services) };
             services.headers.set_claim_bounds(None, Vec::new());
         }
     }
@@ -164,12 +182,13 @@ impl StateExchange {
 
     /// Takes a [`RecordKind::STATION_STATE`] that has just entered the records.
     pub fn receive_state(&mut self, archive: &Archive, services: &mut Services, record: &Record) {
-        self.check_validity(services);
+        self.check_validity(archive, services);
         let (context, station) = (&services.context, record.key.author);
         let Some(state) = StationState::decode(record.body()).ok().filter(|_| station != context.id()) else { return };
         self.echoes.insert(station.0.into(), state.signed_at);
-        // A time in the future is from a wrong clock, and says nothing about the age of the state.
-        let times = [Some(state.signed_at), state.echoes.get(&context.id().0.into()).copied()].into_iter().flatten();
+        // A time in the future is from a wrong clock. A delay on the way can hide that, so the author states its lead.
+        let corrected_at = state.clock_lead_ms.map(|lead_ms| state.signed_at.saturating_sub_unsigned(lead_ms));
+        let times = [corrected_at, state.echoes.get(&context.id().0.into()).copied()].into_iter().flatten();
         let signed_at = times.filter(|time| !is_in_future(*time, context.now)).max();
         let (Some(signed_at), Ok(recent), Ok(old)) = (signed_at, state.recent.to_set(), state.old.to_set()) else {
             return;
@@ -224,11 +243,13 @@ impl StateExchange {
     }
 
     pub fn handle_tick(&mut self, archive: &mut Archive, services: &mut Services, topology: &Topology) {
-        self.check_validity(services);
+        self.check_validity(archive, services);
         let (id, fleet) = (services.context.id(), services.context.fleet());
-        self.horizons.set_stations(&Vec::from_iter(fleet.iter_role(Role::Station).filter(|station| *station != id)));
+        self.horizons
+            .set_stations(&PerStation::from_iter(fleet.iter_role(Role::Station).filter(|station| *station != id)));
         let connected = fleet.iter_role(Role::Station).filter(|it| *it == id || topology.is_connected(*it));
-        self.connected_stations = connected.map(|station| station.0.into()).collect();
+        self.connected_stations.clear();
+        self.connected_stations.extend(connected.map(|station| u32::from(station.0)));
         let limits = HorizonLimits {
             now: services.context.now,
             max_unheard_count: fleet.max_unheard_stations,
@@ -264,14 +285,16 @@ impl StateExchange {
     }
 
     fn update_excused(&mut self, services: &mut Services) {
-        self.excused.insert_all(&services.headers.take_deleted());
-        if self.pruning_timer.poll(services.context.now, services.context.cycle_ms()) && !self.excused.is_empty() {
-            let mut listed = AliasSet::new();
-            for record in services.records.iter_kind(RecordKind::STATION_STATE) {
-                let StationState { recent, old, .. } = StationState::decode(record.body()).unwrap_or_default();
-                [recent, old].iter().for_each(|aliases| listed.insert_all(&aliases.to_set().unwrap_or_default()));
+        let deleted = services.headers.take_deleted();
+        self.excused.insert_all(&deleted);
+        let is_due = self.pruning_timer.poll(services.context.now, services.context.cycle_ms());
+        if (is_due || !deleted.is_empty())
+            && let Some(listed) = collect_listed(services)
+        {
+            services.headers.retain_deleted_summaries(&listed.difference(services.inventory.held()));
+            if is_due {
+                self.excused = self.excused.intersection(&listed);
             }
-            self.excused = self.excused.intersection(&listed);
         }
     }
 
@@ -332,6 +355,7 @@ impl StateExchange {
         self.echoes.retain(|station, _| services.context.fleet().get_role(NodeId(*station as u16)).is_some());
         let state = StationState {
             signed_at: now,
+            clock_lead_ms: services.clock.get_comparison().map(|comparison| comparison.difference_ms.max(0) as u64),
             lag_ms: now.abs_diff(holdings.copied_at),
             echoes: self.echoes.clone(),
             rules_digest: self.rules_digest,

@@ -234,3 +234,52 @@ fn claims_cover_the_saved_hazards_under_random_cuts_and_one_lost_disk() {
         Checks::simulate(&scenario, 0.0).assert_results(8200.0..FOREVER, true);
     }
 }
+
+#[test]
+fn late_state_of_a_station_whose_clock_is_ahead_does_not_count_as_recent() {
+    let mut scenario = build_fleet(3, &list_ring_links(3), 7000.0);
+    let ferry = NodeId(scenario.nodes.len() as u16);
+    scenario.nodes.push(NodeRow { name: "ferry".into(), role: Role::Satellite, ..scenario.nodes[0].clone() });
+    for (period, station) in [(1500.0..1590.0, 1), (4700.0..4790.0, 2)] {
+        scenario.contacts.push(build_contact(period, get_station(station), ferry, 2_000_000));
+    }
+    scenario.contacts.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
+    scenario = add_fault(scenario, get_station(1), 0.0..FOREVER, FaultKind::ClockSkew { offset_s: 3000.0 });
+    let run = simulate_scenario(
+        &cut_link(cut_link(scenario, 2, 0, 1000.0..FOREVER), 2, 1, 1000.0..FOREVER),
+        &SimulationOptions::default(),
+    );
+    let answers = run.unwrap().run.answers;
+    let claims = Vec::from_iter(answers.iter().filter_map(|answer| answer.completeness.first()));
+    assert!(claims.iter().all(|claim| claim.through_s < 1600.0), "{:?}", claims.last());
+    assert!(claims.iter().any(|claim| claim.through_s > 1500.0), "the late state does not count at all");
+}
+
+#[test]
+fn survivor_of_two_stations_claims_again_after_its_clock_has_stepped_back() {
+    let mut scenario = add_fault(build_fleet(2, &[(0, 1)], 6000.0), get_station(0), 1500.0..FOREVER, FaultKind::Kill);
+    scenario = add_fault(scenario, get_station(1), 2000.0..2200.0, FaultKind::ClockSkew { offset_s: 300.0 });
+    Checks::simulate(&scenario, 0.0).assert_results(1000.0..FOREVER, true);
+}
+
+/// An open bug: no state lists a retired stream, and a full station never takes the page after which the next is revived.
+#[test]
+#[should_panic(expected = "a full station that has every header lacks history")]
+fn full_station_keeps_claiming_after_streams_have_retired_without_it() {
+    let mut scenario = build_fleet(3, &list_ring_links(3), 12_000.0);
+    scenario.nodes[get_station(2).index()].storage_bytes = 20_000_000;
+    scenario.observations.truncate(40);
+    scenario.observations.iter_mut().for_each(|observation| observation.size_bytes = 2_000_000);
+    for start_s in (1..20).map(|index| f64::from(index) * 2.0 * STEP_S + 50.0) {
+        scenario = add_fault(scenario, SCOUT, start_s..start_s + 10.0, FaultKind::Kill);
+    }
+    let passes_last_check = |page_stream_count| {
+        let mut options = SimulationOptions::default();
+        options.tuning.restoration_page_stream_count = page_stream_count;
+        let answers = simulate_scenario(&scenario, &options).unwrap().run.answers;
+        let claim = &answers.last().unwrap().completeness[0];
+        claim.since_s < 0.0 && claim.through_s > 12_000.0 - MAX_AGE_S
+    };
+    assert!(passes_last_check(100), "the control fails its check");
+    assert!(passes_last_check(2), "a full station that has every header lacks history");
+}

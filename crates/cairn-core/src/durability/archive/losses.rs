@@ -15,6 +15,11 @@ impl Archive {
         self.incarnations.get_record().history.as_ref().filter(|it| it.is_recovering).map(|history| history.loss_id)
     }
 
+    /// Returns whether the station has yet to recover payloads after a loss.
+    pub fn is_recovering(&self) -> bool {
+        self.find_loss_id().is_some()
+    }
+
     pub fn get_header_loss(&self) -> HeaderLoss {
         let Some(loss_id) = self.find_loss_id() else { return HeaderLoss::None };
         self.header_repair.filter(|repair| repair.loss_id == loss_id).map_or(HeaderLoss::All, |it| it.remaining())

@@ -1,7 +1,7 @@
 //! Sequences of events after which a claim must be either true or absent, and after which one must return.
 
 use cairn_model::Timestamp;
-use cairn_model::alias::Alias;
+use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::{Area, NodeId, Retractions};
 use cairn_model::value::KindId;
 
@@ -490,5 +490,64 @@ fn a_station_keeps_an_expired_header_until_it_holds_the_payload() {
         fleet.now += DAY_MS;
         fleet.run_seconds(10);
         assert!(!fleet.has_header(STATION, pending));
+    }
+}
+
+#[test]
+fn a_satellite_keeps_a_recent_claim_of_the_whole_history_when_it_passes_a_refilling_station() {
+    for refilling in [STATION, SECOND_STATION] {
+        let mut fleet = TestFleet::new();
+        archive_capture(&mut fleet, HOLE, 0, 0, PayloadSource::Upload);
+        fleet.run_pass(STATION, SATELLITE, 20);
+        fleet.get_node(refilling).claim_since = START - 8 * DAY_MS;
+        let relay_claim = |fleet: &mut TestFleet, station, wait_cycles: i64| {
+            fleet.now += wait_cycles * fleet.manifest.cycle_ms;
+            // A satellite withdraws its claim after a step of its clock, but not after a start.
+            fleet.restart_node(SATELLITE);
+            fleet.run_pass(station, SATELLITE, 20);
+            fleet.run_pass(SATELLITE, ROVER, 10);
+            fleet.find_completeness(ROVER, 0, HOLE).unwrap()
+        };
+        assert!(!relay_claim(&mut fleet, refilling, 1).lacks_history(None));
+        let found = relay_claim(&mut fleet, refilling, 1);
+        assert!(found.lacks_history(None) && found.through > fleet.now - 90_000, "{found:?}");
+
+        fleet.get_node(refilling).claim_since = cairn_model::completeness::UNLIMITED_SINCE;
+        assert!(!relay_claim(&mut fleet, STATION, 0).lacks_history(None));
+    }
+}
+
+#[test]
+fn a_station_knows_the_summaries_that_it_has_deleted_until_their_kind_becomes_distinct() {
+    for is_restarted in [false, true] {
+        let mut fleet = TestFleet::new();
+        let scan = fleet.capture_observation(SCOUT, SCAN, 0);
+        fleet.run_pass(SCOUT, STATION, 10);
+        fleet.now += 9 * DAY_MS;
+        fleet.start_stream(SCOUT);
+        archive_capture(&mut fleet, HOLE, 0, 0, PayloadSource::Upload);
+        fleet.run_seconds(10);
+        fleet.now += DAY_MS;
+        fleet.run_seconds(10);
+        assert!(!fleet.has_summary(STATION, scan));
+        let is_known = |fleet: &mut TestFleet| {
+            let mut aliases = AliasSet::from_iter([scan]);
+            fleet.get_node(STATION).exchange.remove_known(&mut aliases);
+            aliases.is_empty()
+        };
+        fleet.restart_node(STATION);
+        assert!(is_known(&mut fleet), "the restart has forgotten the summary");
+        for periods in [vec![(ROVER, START..Timestamp::MAX)], Vec::new()] {
+            fleet.manifest.retractions.periods = periods;
+            fleet.publish_manifest([STATION]);
+            assert!(is_known(&mut fleet));
+        }
+
+        fleet.run_seconds(10);
+        set_distinct(&mut fleet, SCAN, [STATION]);
+        if is_restarted {
+            fleet.restart_node(STATION);
+        }
+        assert!(!is_known(&mut fleet), "is_restarted {is_restarted}");
     }
 }

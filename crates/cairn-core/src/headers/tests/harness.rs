@@ -120,6 +120,8 @@ pub struct TestNode {
     pub has_unreadable_payload_index: bool,
     /// Its writes do not complete.
     pub has_hung_disk: bool,
+    /// See [`ClaimBounds::since`].
+    pub claim_since: Timestamp,
     /// The true time at which its latest write succeeded.
     pub written_at: Timestamp,
     /// Received envelopes of this alias fail verification.
@@ -196,6 +198,7 @@ impl TestFleet {
             has_unreadable_history: false,
             has_unreadable_payload_index: false,
             has_hung_disk: false,
+            claim_since: UNLIMITED_SINCE,
             written_at: START,
             clock_offset_ms: 0,
             is_catching_up: false,
@@ -401,7 +404,7 @@ impl TestFleet {
             node.exchange.set_history_tiles(peer, missing_history.clone());
         }
         node.exchange.set_claims_suspended(node.is_catching_up, now);
-        let bounds = ClaimBounds { since: UNLIMITED_SINCE, through: Timestamp::MAX, basis: Default::default() };
+        let bounds = ClaimBounds { since: node.claim_since, through: Timestamp::MAX, basis: Default::default() };
         node.exchange.set_claim_bounds(Some(bounds), Vec::new());
         node.exchange.handle_tick(&node.collect_live(), now);
         node.exchange.poll_actions(now, &mut actions);
