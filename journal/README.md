@@ -380,6 +380,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [Copying the bundle again changed a store's nonce and broke its lock](recopied-bundle-changes-store-identity.md)
 - [A missing segment file was written again once its payloads were back](refetch-frees-missing-segment.md)
 - [A station that refilled its disk hid that nothing was saved](refill-hides-nothing-saved.md)
+- [A wiped station's refill began 12 s after its terrestrial link opened](refill-waits-for-second-comparison.md)
 - [Four refused pack names stopped all uploads](refused-names-block-uploads.md)
 - [A node refused the only peers that had the manifest which admits them](refused-peer-has-later-manifest.md)
 - [A refused download budget or position took effect](refused-setting-takes-effect.md)
@@ -468,6 +469,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A stalled transfer made a station free its only copy](stalled-reception-frees-retained-record.md)
 - [A refused start logged a secret of digits](start-error-logs-numeric-secret.md)
 - [A refused start logged a secret](start-error-logs-secret.md)
+- [A start on a full disk could free a download that was at risk](start-frees-unreviewed-download.md)
 - [Every start began under the manifest of the enrolment](start-under-old-manifest.md)
 - [A station or satellite accepted another fleet's directory](station-claims-foreign-directory.md)
 - [A station forgot a pending hazard, and claimed the whole history without it](station-forgets-pending-hazard.md)
