@@ -465,6 +465,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [STAC returned the complement of a polygon](stac-intersects-returns-complement.md)
 - [A STAC `next` link worked on another disk](stac-next-link-is-not-validated.md)
 - [A kill during an upload left its staging file](staging-files-remain.md)
+- [A start needed free inodes](start-needs-inodes.md)
 - [A stalled disk at the receiver blocked control messages](stalled-disk-blocks-control.md)
 - [A stalled transfer made a station free its only copy](stalled-reception-frees-retained-record.md)
 - [A refused start logged a secret of digits](start-error-logs-numeric-secret.md)

@@ -34,7 +34,7 @@ pub fn reload_index_files(directory: &Path) {
     let _ = File::open(directory.join(INDEX_FILE)).map(|file| drop_cached_pages(&file));
 }
 
-/// A clean stop deletes the log. After any other, its last commits may be only in the page cache, and later commits would
+/// A clean stop empties the log. After any other, its last commits may be only in the page cache, and later commits would
 /// depend on them. The database needs no reload for that, because the log outlasts every failed checkpoint.
 pub fn reload_log(directory: &Path) {
     let file = File::options().read(true).write(true).open(directory.join(LOG_FILE));

@@ -82,12 +82,22 @@ pub fn register_vfs() -> &'static CStr {
 
 /// Reserves the trailer in the pages of a database that is still empty, or of the output of the next `VACUUM`.
 pub fn reserve_trailers(connection: &Connection) {
-    let mut trailer_bytes = TRAILER_BYTES as c_int;
-    // SAFETY: the handle is open, and this operation takes a pointer to an `int`.
-    let code = unsafe {
-        let argument = (&raw mut trailer_bytes).cast();
-        ffi::sqlite3_file_control(connection.handle(), c"main".as_ptr(), ffi::SQLITE_FCNTL_RESERVE_BYTES, argument)
-    };
+    // SAFETY: this operation takes an `int`.
+    unsafe { set_file_option(connection, ffi::SQLITE_FCNTL_RESERVE_BYTES, TRAILER_BYTES as c_int) }
+}
+
+/// Makes closing `connection` keep the files of the log and its shared memory, so that the next start needs no free inode.
+pub fn keep_log_files(connection: &Connection) {
+    // SAFETY: this operation takes an `int`.
+    unsafe { set_file_option(connection, ffi::SQLITE_FCNTL_PERSIST_WAL, 1) }
+}
+
+/// # Safety
+/// `operation` takes a pointer to an `int`.
+unsafe fn set_file_option(connection: &Connection, operation: c_int, mut value: c_int) {
+    // SAFETY: the handle is open, and `value` outlives the call.
+    let code =
+        unsafe { ffi::sqlite3_file_control(connection.handle(), c"main".as_ptr(), operation, (&raw mut value).cast()) };
     assert_eq!(code, ffi::SQLITE_OK, "every connection has a database named main");
 }
 

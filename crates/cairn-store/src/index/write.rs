@@ -21,7 +21,7 @@ use super::header_blocks::index_known_kinds;
 use super::migrations::migrate_schema;
 use super::row::PayloadRow;
 use super::tiles::{Holding, SpatialRows, delete_spatial_rows};
-use super::vfs::reserve_trailers;
+use super::vfs::{keep_log_files, reserve_trailers};
 use crate::config::{DurableStep, FaultInjector, StoreConfig};
 use crate::directory::is_nearly_full;
 use crate::error::{Result, StoreError};
@@ -95,6 +95,8 @@ impl Index {
             checkpoint_pages = checkpoint_bytes / PAGE_BYTES,
             kept_log_bytes = checkpoint_bytes * 3 / 2,
         ))?;
+        // With `journal_size_limit`, closing still empties the log.
+        keep_log_files(&connection);
         // After a checkpoint, commits overwrite the log from its start, and so need no new blocks.
         let is_disk_full = is_nearly_full(&config.directory);
         let reuse_log =
