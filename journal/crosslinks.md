@@ -22,5 +22,6 @@ We rejected giving satellites the whole plan: it is 60 times their slice, on the
 | Deliveries only | 0.852 | 0.98 | 21.9 | 270 |
 | And custody, if the peer is 15 minutes earlier | 0.851 | 1.05 | 21.3 | 275 |
 | **And custody, if the peer is no later** | 0.851 | 1.54 | 20.8 | 285 |
+| That, at 100 Mbit/s in place of 1.5 | 0.865 | 3.52 | 20.0 | 376 |
 
 Custody gains a minute and no recall. We kept it without a margin because it is the only route of a satellite whose stations are down. The horizon, the period and the credit were not tuned.

@@ -62,6 +62,19 @@ Ten stations sent it the same backlog in the same order, so most offers were dec
 A link that repairs a long backlog now offers as a slow one does: in an order of its own, further ahead, and with rarer retries. With 400 robots, 6 hours and `archive-only`, the links were 0.85 busy before and 0.95 after.
 We did not measure the two parts apart. Such a link also compares holdings when its queue runs low, where it had idled for up to half a cycle.
 
+## Without terrestrial links
+
+Full-size `no-backbone`, seed 90417. The late observations that we read were all due at one station, five minutes before they arrived, by a robot's uplink to one satellite.
+
+| | Late | Entry recall |
+| --- | --- | --- |
+| 0.4.0 | 13 | 0.959 |
+| A robot states what it can pass on | 21 | 0.959 |
+| (Not kept: with the later changes, neighbours get a sixteenth of a relaying robot's pass, not an eighth) | 37 | 0.957 |
+
+That uplink was full, but 17 of its 73 MB did not count under rule B. We blamed the copies for neighbours, wrongly. Its relays were two cycles old, so the best age had risen, probably because one station lacked a few old observations, and most copies of that age had arrived.
+Taking the lag from the oldest epoch in which a quarter of the uploads are missing is the next thing to try.
+
 ## Level-triggered plans
 
 A plan is outdated once the generation of the index, of the held payloads or of the demands and requests has changed. That replaced six calls that invalidated plans on single events, and adds evictions, which had none.
