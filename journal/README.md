@@ -152,6 +152,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A claim arrived before a redrawn area, or a kind that became distinct](claim-outruns-areas-and-kinds.md)
 - [A claim arrived before the retraction of an id](claim-outruns-retracted-id.md)
 - [Claims that travelled ahead of their manifest](claims-ahead-of-manifest.md)
+- [Two more ways in which a claim omits a hazard, and why they stay](claims-omit-voided-hazard.md)
 - [A clash of enrolments withheld an unrelated retraction](clash-withholds-retraction.md)
 - [The Rust client skipped a certificate that the node had read](client-skips-certificate-with-byte-order-mark.md)
 - [A corrected clock confirmed an intent that no station had heard of](clock-correction-confirms-intent.md)
@@ -225,6 +226,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A station whose writes failed was sent the same payloads at the full rate](failed-writes-draw-full-rate.md)
 - [A station whose reads failed hid the stations behind it](failing-reads-hide-stations.md)
 - [A file that was falsely reported as absent was overwritten](false-enoent-overwrites-records.md)
+- [A clock that was ahead made a station's late state count as recent](fast-clock-freshens-late-state.md)
 - [A start with a fast clock put `complete_since` weeks ahead](fast-clock-postdates-omission.md)
 - [A clock that was slightly ahead skipped the last upload of a pass](fast-clock-skips-last-upload.md)
 - [Faults and visits above a sorted header vanished](faults-above-header-are-dropped.md)
@@ -242,6 +244,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A full robot downloaded the same large payloads in every pass](full-robot-repeats-large-downloads.md)
 - [A full satellite refused or evicted the payloads that an intent names](full-satellite-delays-named-payloads.md)
 - [A station with a full table claimed a history without a hazard that it had declined](full-station-declines-pending-hazard.md)
+- [A full station lacked history although it had every header](full-station-lacks-history.md)
 - [Some observations never reached a station while another stayed full](full-station-starves-relays.md)
 - [A station with a full table claimed a history that it had deleted](full-station-table-hides-pending-hazard.md)
 - [A full table stored headers that its next write deleted](full-table-flips-headers.md)
@@ -381,6 +384,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A missing segment file was written again once its payloads were back](refetch-frees-missing-segment.md)
 - [A station that refilled its disk hid that nothing was saved](refill-hides-nothing-saved.md)
 - [A wiped station's refill began 12 s after its terrestrial link opened](refill-waits-for-second-comparison.md)
+- [A refilling station stopped the robots of other stations](refilling-station-displaces-claim.md)
 - [Four refused pack names stopped all uploads](refused-names-block-uploads.md)
 - [A node refused the only peers that had the manifest which admits them](refused-peer-has-later-manifest.md)
 - [A refused download budget or position took effect](refused-setting-takes-effect.md)
@@ -415,6 +419,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [Retracted corrections displaced the mark of a valid one](retracted-corrections-displace-mark.md)
 - [A retracted period hid the captures of another robot with the same index](retraction-hides-displaced-robot.md)
 - [A retraction hid other summaries from `known`](retraction-hides-other-summaries.md)
+- [A retraction ended the claims of the survivor of two stations](retraction-stops-surviving-station.md)
 - [An origin that heard late of an outage kept custody for ten minutes](returned-copy-waits-for-demand.md)
 - [A revised plan cleared or hid alerts](revision-clears-alerts.md)
 - [A revised plan overbooked a station's only antenna](revision-overbooks-antenna.md)
