@@ -56,6 +56,28 @@ A diagonal route of 3.4 km through a valley with 160 tiles and 300 holes, on one
 Of `build_map`, GDAL's opening and decoding take 3 ms a tile, drawing 2.4 ms, and the query 24 ms in all. Decoding on the four fetching threads was **slower**, 0.49 to 0.54 s, so I undid it.
 The command cannot reach the target while it imports numpy, GDAL, PROJ and pydantic.
 
+## One pass
+
+The target is 0.9 of the mapped part of a route on board 30 s into a pass of 2 Mbit/s. **A default intent misses it: it has none.** I had expected the earlier trial's 0.89.
+
+`tests/measure_ingest_to_map.py` runs `cairn cluster up` at speed 1, with the default weights. `cairn-ingest` stores 160 clouds of radius 100 m at random positions in 4 km by 1 km, sampled from the mirrored raster
+with a vertical error of 0.5 m. The same robot puts 300 holes of 50 to 500 KB, 83 MB in all. Everything is saved over fast links through the one satellite before the passes. Each empty robot declares a route of 3.4 km
+with a buffer of 50 m (two diagonals and the centre line), and then gets a pass with a delay of 20 ms and no loss. The mapped part is what `build_map` knows on the first robot, 23 to 27 ha a route.
+The node was a development build from late in the work on 0.5.0, on three cores at a load average of 90 to 150.
+
+| The intent's `kinds` | Runs | 30 s | 60 s | 90 s | 120 s | MB on board at 30 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| All | 2, with equal shares | 0, 0, 0 | 0.246, 0.402, 0.193 | 0.873, 0.871, 0.875 | 0.876, 0.871, 0.944 | 7.2 |
+| `thaw_hole`, `terrain_tile` | 1 | 0, 0, 0 | 0.246, 0.402, 0.193 | 0.873, 0.871, 0.875 | 0.888, 0.934, 0.956 | 7.2 |
+| `terrain_tile` | 1 | 0.888, 0.934, 0.956 | The same | The same | The same | 1.5 to 1.8 |
+
+The link is full, and the second row shows that it carries holes, not clouds. That follows from the planner's rules: a hole weighs 8 and counts five times as a hazard, and an intent reaches about 200 m beyond its ground.
+Yet the map uses only a hole's header, and every map above passed its check. By their bytes, the tiles alone need 7 s. No other order was tried, because it would change the hazard recall of every workload.
+
+With tiles alone, the link then idles, and 4 to 11% of the mapped ground never arrives. That fits the delivery by cells below, although I did not list the missing tiles.
+
+The 160 tiles have 4.19 MB, which is **3.0%** of the clouds' 139.7 MB. `build_map` took 0.21 to 0.35 s with the tiles on board.
+
 ## Open
 
 A robot that declares the valley got 12 of another robot's 15 overlapping tiles, although each has ground of its own, because delivery compares cells and not footprints.
