@@ -44,6 +44,7 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [Distinct kinds, exact footprints, corrections and watches](footprints.md)
 - [Headers ahead of payloads](header-exchange.md). Partly superseded by the next two.
 - [One robot's flood, corrections and old hazards](header-fairness.md)
+- [Claims through the horizon of all stations but one](claim-horizons.md)
 - [Compact headers](compact-headers.md)
 - [A station declines no header](station-declines-no-header.md)
 - [Retracted pending headers on every role](retracted-headers-on-every-role.md)
