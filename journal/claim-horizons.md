@@ -45,6 +45,7 @@ Simulated, on scaled workloads of one seed, with 190 entries, or 29 for `no-back
 | `field` | 0.732 | 0.726 | 0.911 | 0 |
 | `ring` | | 0.726 | 0.911 | 0 |
 | `degraded`, `degraded-mesh` | | 0.368 | 0.563 | 0 |
+| `cut-station` | | 0.695 | 0.911 | 0 |
 | `no-backbone` | 0.897 | 0.897 | 0.966 | 1 entry, as on 0.4.0 |
 | `bent-pipe` | 1.000 | 1.000 | 1.000 | 0 |
 
