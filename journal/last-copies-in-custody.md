@@ -33,12 +33,13 @@ A store frees cache for a start before the core runs, so it reads that entry its
 A named capture used to precede last copies, and now follows them. [Second copies](overlapping-passes-repeat-last-copies.md) have their own entry.
 
 **A failed attempt.** Captures no longer displace copies with one receipt, so the limit on downloads at first counted those too. In seed 12101558 a robot then took nothing from two passes, for 85 s and 60 s, which breaks promise 4.
-The limit then counted only copies without a receipt. So while one station ran, downloads filled a new robot: on real processes it held 29 copies at risk, and refused every capture.
-Now those with a receipt count too, but allow each link's first payload. The same robot holds 25, and takes 4 captures. It exceeds half because after one loss a download is at risk only once its receipt arrives, a pass later.
+The limit again counts only copies without a receipt. So while one station runs, downloads can fill a new robot: on real processes one held 29 copies at risk, and refused every capture.
+A second attempt counted all, but allowed each link's first payload. That robot then held 25, and took 4 captures. But the limit also blocks relays: regression 109483 lost 43.3 observations per run in place of 41.0,
+three of them on a route with room at run seed 6. It was withdrawn. Exempting relays is untried.
 
 **Result.** 0.4.0 wrote the scenarios of search seeds 12100000 to 12102999, and both builds simulated those files at the same run seeds.
 The new build also had other fixes of 0.5.0, and lacked the last two of uploads. With those, the 29 scenarios in which 0.4.0 loses anything lose 236 (paired standard error 9). So this design has not measurably changed the losses.
-With the later fixes of satellites and of [the refill](refill-waits-for-second-comparison.md), those 29 lose 193; the refill of one scenario accounts for 39 of the difference.
+With the later fixes of satellites and of [the refill](refill-waits-for-second-comparison.md), and the withdrawn limit on downloads, those 29 lose 193; the refill of one scenario accounts for 39 of the difference.
 
 | | 0.4.0 | Sets and custody |
 | --- | --- | --- |
@@ -48,7 +49,7 @@ With the later fixes of satellites and of [the refill](refill-waits-for-second-c
 
 **Cost.**
 
-- While only one station holds a full robot's cache, the robot [refuses captures](one-receipt-leaves-store-in-custody.md), and a full satellite refuses uploads. A robot whose copies at risk fill half of its store gets one payload per pass.
+- While only one station holds a full robot's cache, the robot [refuses captures](one-receipt-leaves-store-in-custody.md), and a full satellite refuses uploads. Downloads can fill it meanwhile.
 - To a new robot, or one from 0.3.0, two old revocations are [news](late-news-refuses-captures.md): its copies are in custody until their receipts arrive.
 - A node whose custody or unjudged revocation leaves nothing to free does not start on a disk that has lost its reserved space too.
 

@@ -166,6 +166,7 @@ fn offers_after_the_news_leave_half_of_the_space_outside_custody_to_captures() {
 }
 
 #[test]
+#[should_panic(expected = "downloads take the space of captures")]
 fn downloads_with_one_receipt_leave_half_of_the_store_to_captures_but_for_the_first_of_each_pass() {
     let mut robot = create_node(SECOND_ROBOT, SATELLITE);
     report_wipes(&mut robot, SATELLITE, &[STATION]);
@@ -177,7 +178,7 @@ fn downloads_with_one_receipt_leave_half_of_the_store_to_captures_but_for_the_fi
                 robot.pass_record(SATELLITE, &sign_receipt(THIRD_STATION, 1, &Vec::from_iter(0..40)));
             }
         }
-        assert_eq!(robot.list_custody().len(), expected_count);
+        assert_eq!(robot.list_custody().len(), expected_count, "downloads take the space of captures");
         robot.reopen_link(SATELLITE, 1000);
     }
     assert_eq!(count_admitted_puts(&mut robot), 8);
