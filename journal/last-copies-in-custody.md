@@ -66,5 +66,6 @@ In the last case, one or two captures left before the robot heard of the wipes.
 **Regression 329626 can fail by chance.** One build lost observation 92 at run seed 24, and the checker called that avoidable, because wiped station-1 had not got it back by its deadline.
 Every pass of station-1 was full meanwhile. When the last two holders chose what to send and to evict, a wiped station that was still down had a valid receipt for it.
 We found no wrong decision. The scenario loses about 0.6 observations per run with 0.4.0 too, although in 120 runs none that the checker blames.
+With the withdrawn limit on downloads, run seeds 1 to 48 passed; without it, seed 6 fails.
 
 **Tests.** `cairn-core/src/tests/eviction/last_copies/`, `cairn-store/tests/store/early_eviction.rs`, and `tests/cases/full_robot_frees_copies_at_risk.py` on real processes.
