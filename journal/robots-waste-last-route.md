@@ -79,8 +79,7 @@ Three changes to that decision, and one for the copies destroyed at a station, s
 
 Most copies at risk are not the last, and the robot cannot tell which are. Its passes are full, so each further one displaces another, or a capture that dies with its disk.
 
-The regressions assert neither, so two tests in `open_failures.rs` do, and are expected to fail: `wipes_of_every_node_lose_only_what_the_remaining_contacts_cannot_carry` and
-`observations_that_were_due_at_another_station_survive_the_wipes_of_every_station`.
+The regressions assert neither the capacity bound nor rule A without its allowance. Two expected failures did, until 1c2ebb9e made the loss of every station a stated limit and deleted them.
 
 **Rule B stays open.** At run seeds 1 to 4, the 13 scenarios of `late-relays` are late in 37 of 52 runs, and 329626 in about one run of 15.
 `no-backbone` with generator seed 90417 has none late, both before these changes and after. That was a different scenario from the reported one, which came from the independent generator and [still has late observations](measurements-0.4.0.md).
