@@ -35,7 +35,20 @@ The report's cleared share equals an independent scorer's on the gate's `field`:
 ## Margins
 
 A change of the core reorders events, as another run seed does. Over run seeds 1 to 4, the gate's `field` has an entry recall of 0.7481 to 0.7507, a saved share of 0.8005
-to 0.8009, and the same cleared share. I had expected ten times that noise, and began with a margin of 0.02 for recall. The floors are now 0.01 below the measured
-recall and saved share, and 0.025 below the cleared share, which is one entry of the smallest workload.
+to 0.8009, and the same cleared share. I had expected ten times that noise, and began with a margin of 0.02 for recall. Later changes of the core moved `slow-feeders` by 0.006. The floors are now 0.015 below
+the measured recall, 0.01 below the saved share, and 0.025 below the cleared share, which is one entry of the smallest workload.
 
 The gate also fails on a broken promise, because recall counts only in a run that keeps them. The exception is promise 5 in `slow-backbone`, which 0.4.0 breaks at this size.
+
+## Changes of the floors
+
+| Workload | Figure | From | To | Reason |
+| --- | --- | --- | --- | --- |
+| `ring` | Entry recall | 0.237 | 0.750 | Relaying by terrestrial routes |
+| `degraded`, `degraded-mesh`, `cut-station` | Entry recall | 0.556, 0.691, 0.594 | 0.722, 0.730, 0.726 | The same |
+| `degraded`, `degraded-mesh` | Cleared share | 0.333 | 0.810 | Claims by horizons |
+| `no-backbone` | Cleared share | 0.551 | 0.714 | The same, presumably |
+| `trickle` | Cleared share | 0.796 | **0.735** | A truer simulator: see below |
+
+The gate's first find was `trickle`, whose stations send 20 kbit/s. I blamed the stations' new state records, but none of them crosses a satellite's link there. The simulator had left the footprint out of each scan's summary,
+which real nodes of 0.4.0 always send, and 5dad871d began to charge for it: 333 MB of control bytes on the uplinks, in place of 322. The core of 0.4.0 with only that change also clears 0.7347, so the product is no worse, and the floor is lower.
