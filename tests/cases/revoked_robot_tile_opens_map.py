@@ -17,6 +17,7 @@ from shapely.geometry import Point
 quotas = dict.fromkeys(["robot-0", "robot-1", "station-0", "station-1"], 1e9)
 contacts = [(name, "station-0") for name in quotas if name != "station-0"]
 SCANNED_LON, UNSCANNED_LON, LAT = -150.0, -149.99, 68.015
+BASE_ELEVATION_M = 700  # An area of exact zeros is treated as undeclared nodata.
 # A tile of 100 by 100 cells of about 1 m, around the origin.
 TILE_TRANSFORM = Affine.scale(2.4e-5, -0.9e-5) @ Affine.translation(-50, -50)
 
@@ -28,7 +29,7 @@ with Fleet(get_base_port(19720), quotas, contacts) as fleet:
     def put_tile(name, time_s, lon, gradient):
         path, transform = Path(fleet.root, "scan.tif"), Affine.translation(lon, LAT) @ TILE_TRANSFORM
         with rasterio.open(path, "w", "GTiff", 100, 100, 1, "EPSG:4326", transform, "float32") as dataset:
-            dataset.write(gradient * np.indices((100, 100))[0], 1)
+            dataset.write(BASE_ELEVATION_M + gradient * np.indices((100, 100))[0], 1)
         with rasterio.open(path) as dataset:
             [tile] = iter_raster_tiles(dataset)
         ground = {"lat": tile.footprint.lat, "lon": tile.footprint.lon, "footprint": tile.footprint.polygon}

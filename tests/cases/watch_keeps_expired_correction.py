@@ -1,11 +1,15 @@
 """Expected: a watched entry has the same `superseded_by` as that of a new query.
 
 A satellite has the header of a thaw hole, marked by a backdated correction whose own header has expired. Between two watches,
-the hole's header is deleted and arrives again, by a retraction that is undone. With CONTROL=1, nothing is retracted."""
+the hole's header is deleted and arrives again, by a retraction that is undone. A table keeps retracted headers within 1/32 of
+its capacity and deletes the oldest first, so the period also has later headers that exceed that share. With CONTROL=1, nothing is
+retracted."""
 
 from answers_support import *
 
 quotas = dict.fromkeys(["robot-0", "robot-2", "satellite-0", "station-0", "station-1"], 1e9)
+quotas["satellite-0"] = 2e7  # A header table of at most 2 MB, so at most 62.5 kB of retracted headers.
+LATER_HEADER_COUNT = 400
 contacts = [
     ("robot-0", "station-0"),
     ("robot-2", "station-0"),
@@ -36,6 +40,10 @@ with Fleet(get_base_port(19560), quotas, contacts, cycle_s=600) as fleet:
         )
         fleet.publish_manifest("station-0")
 
+    def count_later_headers():
+        geometry = build_polygon(-140.05, 68.0, -139.95, 68.03)
+        return len(list_ids(fleet.query_area("satellite-0", area=None, geometry=geometry)))
+
     list_distant = lambda: list_ids(
         fleet.query_area("satellite-0", area=None, geometry=build_polygon(-135.05, 68.0, -134.95, 68.03))
     )
@@ -44,6 +52,11 @@ with Fleet(get_base_port(19560), quotas, contacts, cycle_s=600) as fleet:
     correction_id = fleet.put_observation("robot-2", time_s=-7 * DAY_S, lon=-135.0, supersedes=hole_id)
     require_setup(
         fleet.wait_until(lambda: query_marks() == {hole_id: [correction_id]} and list_distant(), 300), "a marked hole"
+    )
+    for _ in range(LATER_HEADER_COUNT):
+        fleet.put_observation("robot-0", lon=-140.0)
+    require_setup(
+        fleet.wait_until(lambda: count_later_headers() == LATER_HEADER_COUNT, 600), "the later headers on satellite-0"
     )
     fleet.skip_time(2 * DAY_S)
     fleet.stop_node("robot-0"), fleet.start_node("robot-0")  # A new stream, and so another block of headers.
