@@ -28,3 +28,8 @@ without that confirmation starts one. Starting one whenever none listens would l
 Nothing can reach a subscriber that is cut off, or whose bridge and server are killed together: it must enforce the heartbeat's timeout itself.
 
 **Tests.** In tests/test_ros.py: the late and the dropped subscriber, which fail on 0.4.0, and those of the server and the heartbeat.
+
+## An unexplained failure
+
+At a load average of 160, `test_the_mask_closes_for_a_subscriber_that_was_dropped_before_the_bridge_ended` failed once. A second subscriber had the closed mask, and the resumed one still had the open mask after 90 s.
+It then passed alone, and in 14 runs side by side, eight of them on two cores. My guess is that the middleware never matched the pair again, which no publisher can repair. The heartbeat had ended. The README lists it.
