@@ -1,4 +1,5 @@
-//! The copies that a known loss may have left at this station and at most one other. Carriers are loaded with them first.
+//! The copies that a known loss may have left at this station and at most one other. Carriers are loaded with them first,
+//! and a satellite delivers them ahead of cached copies that more stations hold.
 
 use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
@@ -6,6 +7,7 @@ use cairn_model::claim::Incarnations;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::Item;
 use cairn_model::record::RecordKind;
+use cairn_model::sequence_set::SequenceSet;
 use cairn_model::transfer::{Deadline, Priority, TransferClass};
 
 use super::last_copies::collect_listed;
@@ -88,4 +90,26 @@ impl ExposedCopies {
         let (deadline, score) = (Deadline::At(Timestamp::MIN), to_score(gain, item.size_bytes));
         is_exposed.then_some(Priority { class, deadline, score })
     }
+}
+
+/// Returns the members of `aliases` for which at most two stations other than `receiver` have a valid receipt.
+pub fn filter_exposed(ledger: &ReceiptLedger, aliases: &AliasSet, receiver: NodeId) -> AliasSet {
+    let mut exposed = AliasSet::new();
+    for (stream, sequences) in aliases.iter_streams() {
+        let [mut once, mut twice, mut thrice] = [(); 3].map(|()| SequenceSet::new());
+        for (_, receipted) in ledger.iter_receipts(stream, |station| station != receiver) {
+            thrice |= &twice & &receipted;
+            twice |= &once & &receipted;
+            once |= receipted & sequences;
+        }
+        exposed.insert_stream(stream, sequences - &thrice);
+    }
+    exposed
+}
+
+/// Moves the capture `deadline` of an exposed copy forward by one cycle, which leaves the copies that it overtakes the
+/// other cycle of promise 5. Exposed copies keep their order.
+pub fn advance_deadline(context: &Context, deadline: Deadline) -> Deadline {
+    let Deadline::At(time) = deadline else { return deadline };
+    Deadline::At(time.saturating_sub(context.cycle_ms()))
 }

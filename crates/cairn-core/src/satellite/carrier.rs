@@ -14,6 +14,7 @@ use prost::Message as _;
 
 use crate::contacts::iter_coming_contacts;
 use crate::context::Context;
+use crate::durability::exposed_copies::advance_deadline;
 use crate::forwarding::{create_archive_candidate, list_partials};
 use crate::inventory::{Inventory, Partial};
 use crate::link::candidate::TransferCandidate;
@@ -263,14 +264,28 @@ impl Carrier {
         }
     }
 
-    /// Queues what a station says that it lacks. Stations recover everything, so this includes cache.
-    pub fn enqueue_missing(&mut self, context: &Context, inventory: &Inventory, link: &mut Link, missing: &AliasSet) {
+    /// Queues what a station says that it lacks. Stations recover everything, so this includes cache, of which the
+    /// members of `exposed` leave earlier.
+    pub fn enqueue_missing(
+        &mut self,
+        context: &Context,
+        inventory: &Inventory,
+        link: &mut Link,
+        missing: &AliasSet,
+        exposed: &AliasSet,
+    ) {
         let Some(sent) = self.inventories.get_mut(&link.peer()) else { return };
         let eligible_at = Some(sent.sent_at).filter(|time| *time != link.opened_at());
         let queued = sent.queued.get_or_insert_with(|| link.queue().collect_aliases());
         let unqueued = missing.difference(queued).difference(link.holdings());
         queued.insert_all(&unqueued);
-        link.scheduler_mut().submit(self.list_candidates(context, inventory, &unqueued), context.now, eligible_at);
+        let mut candidates = self.list_candidates(context, inventory, &unqueued);
+        for TransferCandidate { item, priority, .. } in &mut candidates {
+            if priority.class == TransferClass::Replication && exposed.contains(item.alias) {
+                priority.deadline = advance_deadline(context, priority.deadline);
+            }
+        }
+        link.scheduler_mut().submit(candidates, context.now, eligible_at);
     }
 
     /// Offers `item` on the open links that lead to a station which may lack it, except that to `excluded_peer`.
