@@ -32,6 +32,12 @@ But removing those passes from the plan, which is the most that any node could l
 
 A station that was catching up decoded every archive summary for each message, which was over a quarter of a profile. They are now decoded once. CPU time of `degraded`: 364 s before, 183 s after all changes, against 158 s for `field`.
 
+## At full size
+
+docs/benchmarks.md has `field`, `ring` and `degraded` of seed 61, at fc9a7578, which precedes the crosslinks and the last fixes of the claims. An independent scorer confirmed the first two.
+`ring` equals `field`, where 0.4.0 had 0.28 against 0.84 on another seed. `degraded` is 0.020 lower in recall and 0.015 in cleared share, within the 0.03 that we aim for, although the scaled variant is 0.04 lower.
+It takes 1.6 times the CPU time of `field`, against an aim of 1.5. `cut-station`, `degraded-mesh`, `crosslinks` and a second seed were not run.
+
 ## A station that is cut off
 
 Its own passes bring it three quarters of the captures. All uplinks together carry a tenth of them, and a quarter of the satellites take over six cycles to meet it. So relays cannot empty its backlog.

@@ -65,6 +65,8 @@ The recall that is missing has another cause:
 | 0.012 | The robot's downlink was full |
 | 0.003 | Not yet uploaded, or not yet at a station |
 
+After the new relaying and claims (fc9a7578), the same files give the same recall, 0.8335, and saved share, 0.844. That run was not traced.
+
 ## 472 real processes
 
     python -m tools.timing.processes cluster-472 cairn cluster run cluster-472 --speed 8 --payload-scale 0.01 --trace --output run
