@@ -29,8 +29,13 @@ stages, one process for each 8 cores and one more. The same 253 tests took 361 s
 | 1 | The cases; the archive | The archive's tests free their ports at restarts, and the cases have networks of their own. |
 | 2 | ROS; the dashboard; the rest | Each has its own fleet, whose launcher reserves its ports. The discovery tests copy the mounts, so they stay apart from the cases. |
 
+## The simulations beside the Python tests
+
+With the recall gate, a run took 1,550 s. The gate and the simulator's tests took 395 s of it one after the other, and the Python tests then left most cores idle for 520 s.
+The two now run beside those, at the lowest priority. The Rust tests of real processes, whose limits are the tightest, still run alone.
+
 ## Not done
 
-- Running test binaries or linters beside the wall-clock tests: the fault search fills every core, and at speed 25 the
+- Running test binaries or linters beside the Rust tests of real processes: the fault search fills every core, and at speed 25 the
   limit of promise 4 is 0.8 real seconds.
 - Merging test binaries. We expected their number to matter, but unoptimized, the small ones build in under 2 s each.
