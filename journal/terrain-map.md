@@ -44,6 +44,22 @@ Through a real node, half a cell apart, that gives **0.73** and 1.14; 0.84 and 1
 
 The real raster also found a bug that the synthetic tests had not: rounding a footprint to seven decimals made a thin neck cross itself, and the node refused it.
 
+## Coarse sources
+
+A tester found that a newer raster of 8 m hid a lidar tile, and with it every trough. A sparse cloud did the same.
+
+| Option | Verdict |
+| --- | --- |
+| A lower importance for coarse tiles | It only delays the fault: a tenth of the importance is ten days of age |
+| No tile from a coarse source | The ground points of a real airborne cloud can be that sparse, and a coarse slope is better than none |
+| The map draws every tile on board | The coarse tile would still stop the delivery of the fine one |
+| **A kind of their own, from a spacing of 1.5 m** | As for the other products. The map draws both kinds, and the highest cost counts. |
+
+The limit separates lidar from stereo products of 2 m. Coarse tiles still hide each other, since each promises only slopes over 20 m. A fleet may lack the second kind, so the map asks for the fleet's kinds first.
+
+A lake that a raster has filled in stays passable. Its only sign is a constant height, which integer rasters and levelled ground have too, and a bog has no sign at all. The README states that as a limit.
+A raster of slopes without a description passed as elevation under `--is-elevation true`. Its file name now counts too, by its last word that names a quantity: Alaska's North Slope is in many names.
+
 ## Time
 
 A diagonal route of 3.4 km through a valley with 160 tiles and 300 holes, on one real node, at a load average of 75. The target is 0.5 s.

@@ -38,13 +38,13 @@ def write_raster(path: Path, heights: NDArray[np.float64], transform: Affine = O
 
 def add_terrain_kinds(scenario_directory: Path) -> None:
     with (scenario_directory / "scenario.toml").open("a") as file:
-        for kind in ("terrain_scan", "terrain_tile"):
+        for kind in ("terrain_scan", "terrain_tile", "coarse_terrain_tile"):
             file.write(f"[kinds.{kind}]\nweight = 1.0\nhalf_life_s = 259200\ndistinct = false\n")
 
 
 @contextmanager
 def start_terrain_fleet(directory: Path) -> Iterator[dict[str, Endpoint]]:
-    """Yield the endpoints of the fleet of `write_scenario`, with both kinds of terrain."""
+    """Yield the endpoints of the fleet of `write_scenario`, with the kinds of terrain."""
     (scenario := directory / "scenario").mkdir()
     write_scenario(scenario)
     add_terrain_kinds(scenario)

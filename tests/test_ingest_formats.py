@@ -2,6 +2,7 @@
 
 import io
 import json
+import shutil
 import struct
 from datetime import UTC, datetime, timedelta
 
@@ -270,6 +271,15 @@ def test_only_a_sidecar_makes_an_index_or_a_mask_elevation(tmp_path, values):
     path = write_band(tmp_path / "a.tif", values.reshape(20, 20).astype(np.float32))
     with pytest.raises(IngestError, match=r"from -1 to 1.*is_elevation"):
         read_file(path, is_elevation=True, **TIME)
+    assert len(read_slopes_deg(read_file(write_sidecar(path, is_elevation=True), **TIME)))
+
+
+@pytest.mark.parametrize("name", ["Slope.tif", "valley_dem_hillshade.tif"])
+def test_only_a_sidecar_makes_a_file_with_the_name_of_another_quantity_elevation(tmp_path, name):
+    path = write_band(tmp_path / name, np.linspace(0, 30, 400, dtype=np.float32).reshape(20, 20))
+    with pytest.raises(IngestError, match=r"its name.*is_elevation"):
+        read_file(path, is_elevation=True, **TIME)
+    assert read_file(shutil.copyfile(path, tmp_path / "north_slope_dem.tif"), is_elevation=True, **TIME).tiles
     assert len(read_slopes_deg(read_file(write_sidecar(path, is_elevation=True), **TIME)))
 
 

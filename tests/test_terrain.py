@@ -19,7 +19,7 @@ from cairn_client.terrain.derive import DerivedTile, iter_cloud_tiles, iter_rast
 from cairn_client.terrain.footprint import enclose_ground
 from cairn_client.terrain.frame import MapFrame
 from cairn_client.terrain.map_files import write_map_files
-from cairn_client.terrain.tile import ELEVATION_BAND, SLOPE_BAND, TILE_KIND, TerrainError, decode_band
+from cairn_client.terrain.tile import ELEVATION_BAND, SLOPE_BAND, TerrainError, decode_band
 from numpy.typing import NDArray
 from pyproj import CRS, Transformer
 from shapely.geometry import shape
@@ -52,7 +52,7 @@ def derive_raster_tiles(path: Path) -> list[DerivedTile]:
 
 def put_tile(client: Client, tile: DerivedTile, age: timedelta, payload: bytes | None = None) -> str:
     ground = {"lat": tile.footprint.lat, "lon": tile.footprint.lon, "footprint": tile.footprint.polygon}
-    return client.put_observation(payload or tile.payload, kind=TILE_KIND, captured_at=START - age, **ground).id
+    return client.put_observation(payload or tile.payload, kind=tile.kind, captured_at=START - age, **ground).id
 
 
 def put_overlapping_scans(client: Client, path: Path) -> set[str]:
@@ -219,6 +219,30 @@ def test_invalid_tile_leaves_its_ground_unknown(fleet: dict[str, Endpoint], tmp_
         observation_id = put_tile(client, tile, timedelta(hours=9 - index), payload)
         cost_map = build_map(client, geometry=tile.footprint.polygon, allow_unverified=True, **LIMITS)
         assert (list(cost_map.skipped_tiles), cost_map.compute_share(UNKNOWN_COST)) == ([observation_id], 1)
+
+
+@pytest.mark.parametrize("source", ["raster", "cloud"])
+def test_newer_coarse_source_hides_no_trough(fleet: dict[str, Endpoint], tmp_path: Path, source: str) -> None:
+    client, origin = fleet["offline"].create_client(), ORIGIN @ Affine.translation(0, 1000 * len(source))
+    [fine_tile] = derive_raster_tiles(write_raster(tmp_path / "a.tif", HEIGHTS[:80, :80], origin))
+    heights, transform = np.full((30, 30), 300.0), origin @ Affine(8, 0, -80, 0, 8, -80)
+    if source == "raster":
+        coarse_tiles = derive_raster_tiles(write_raster(tmp_path / "b.tif", heights, transform))
+    else:
+        columns, rows = np.indices((60, 60)).reshape(2, -1) / 2
+        coarse_tiles = list(iter_cloud_tiles(*(transform @ (columns, rows)), np.full(3600, 300.0), CRS(UTM_6N)))
+
+    def build_costs() -> NDArray[np.int8]:
+        return build_map(client, geometry=fine_tile.footprint.polygon, allow_unverified=True, **LIMITS).costs
+
+    put_tile(client, fine_tile, timedelta(days=30))
+    is_lethal = build_costs() == LETHAL_COST
+    for tile in coarse_tiles:
+        put_tile(client, tile, timedelta(hours=1))
+    assert is_lethal.sum() > 100
+    assert ((build_costs() == LETHAL_COST) == is_lethal).all()
+    cost_map = build_map(client, geometry=coarse_tiles[0].footprint.polygon, allow_unverified=True, **LIMITS)
+    assert cost_map.compute_share(UNKNOWN_COST) < 0.05
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,6 @@
 """One kind for each product, because observations hide only those of their own kind."""
 
-from ..terrain.tile import TILE_KIND
+from ..terrain.tile import COARSE_TILE_KIND, TILE_KIND
 
 CLOUD_KIND = "terrain_scan"
 ELEVATION_KIND = "elevation_raster"
@@ -14,6 +14,7 @@ PROPERTIES_KIND = "file_properties"
 DEFAULT_KINDS = {
     CLOUD_KIND: (1.0, False),
     TILE_KIND: (1.0, False),
+    COARSE_TILE_KIND: (0.25, False),
     ELEVATION_KIND: (0.25, False),
     ORTHOPHOTO_KIND: (0.25, False),
     PHOTO_KIND: (0.25, False),

@@ -39,9 +39,8 @@ UNIT_PATTERNS = {
     "us-ft": "us.*(ft|f(oo|ee)t)|f(oo)?t.?us",
 }
 OTHER_QUANTITY_PATTERN = r"slope|aspect|shade|intensity|ndvi|index|temperature|thermal|reflectance|cost|count|density"
-ELEVATION_PATTERN = (
-    r"((ground|terrain|surface)[ _])?(elevation|altitude|dem|dtm|dsm)([ _]*[(\[]?m(et(er|re)s?)?[)\]]?)?"
-)
+ELEVATION_WORD_PATTERN = "elevation|altitude|dem|dtm|dsm"
+ELEVATION_PATTERN = rf"((ground|terrain|surface)[ _])?({ELEVATION_WORD_PATTERN})([ _]*[(\[]?m(et(er|re)s?)?[)\]]?)?"
 SAMPLE_SIDE_COUNT = 256
 ELEVATION_TYPES = ("int16", "uint16", "int32", "uint32", "float32", "float64")
 
@@ -78,6 +77,10 @@ def has_elevation(dataset: DatasetReader, hints: Hints) -> bool:
             f"its one band of {dtype} may be elevation or an image of another quantity. {remedy}, or pass "
             "--is-elevation true or false if that holds for every such file"
         )
+    # The last such word counts, so that "north_slope_dem" is elevation and "dem_slope" is not.
+    words = re.findall(f"{OTHER_QUANTITY_PATTERN}|{ELEVATION_WORD_PATTERN}", hints.path.stem.lower())
+    if words and re.fullmatch(OTHER_QUANTITY_PATTERN, words[-1]):
+        raise IngestError(f"its name has {words[-1]!r}, like that of another quantity. {remedy}")
     sample_shape = tuple(min(count, SAMPLE_SIDE_COUNT) for count in dataset.shape)
     values = dataset.read(1, out_shape=sample_shape, masked=True).compressed() * dataset.scales[0] + dataset.offsets[0]
     values = values[(values >= MIN_HEIGHT_M) & (values <= MAX_HEIGHT_M)]

@@ -12,7 +12,7 @@ from typing import Any
 from ..client import Client
 from ..errors import ApiError, StorageFullError
 from ..terrain.derive import DerivedTile
-from ..terrain.tile import TILE_KIND, TILE_MEDIA_TYPE, TerrainError
+from ..terrain.tile import TILE_KIND, TILE_KINDS, TILE_MEDIA_TYPE, TerrainError
 from .errors import IngestError, PostponedError
 from .files import Version, check_unchanged
 from .ground import Ground, convert_footprint
@@ -113,11 +113,12 @@ class FileUpload:
         return [piece for piece in pieces if piece.kind in DEFAULT_KINDS]
 
     def put_tiles(self, tiles: Iterable[DerivedTile]) -> None:
-        stored_keys, key = self.destination.ledger.read_pieces(self.file, TILE_KIND), None
+        stored_keys = {key for kind in TILE_KINDS for key in self.destination.ledger.read_pieces(self.file, kind)}
+        key = None
         for index, tile in enumerate(tiles):
             if (key := str(index)) not in stored_keys:
                 captured_at, ground = self.content.whole.captured_at, convert_footprint(tile.footprint)
-                self.put_payload(tile.payload, TILE_KIND, key, TILE_MEDIA_TYPE, captured_at, ground, {})
+                self.put_payload(tile.payload, tile.kind, key, TILE_MEDIA_TYPE, captured_at, ground, {})
         if key is None:
             raise TerrainError("its heights are too few or too far apart for slopes")
 

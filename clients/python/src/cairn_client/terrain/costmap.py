@@ -22,7 +22,18 @@ from ..models import Answer, RankedHeader, Route
 from .frame import MapFrame
 from .grid import Extent, find_cells, find_touched_cells
 from .hazards import DEFAULT_HAZARD_KINDS, DEFAULT_HAZARD_MARGIN_M, select_hazards
-from .tile import MAX_CELL_M, SLOPE_BAND, TILE_KIND, Raster, TerrainError, decode_band, fit_transform, measure_cell_m
+from .tile import (
+    COARSE_TILE_KIND,
+    MAX_CELL_M,
+    SLOPE_BAND,
+    TILE_KIND,
+    TILE_KINDS,
+    Raster,
+    TerrainError,
+    decode_band,
+    fit_transform,
+    measure_cell_m,
+)
 
 UNKNOWN_COST, LETHAL_COST = -1, 100
 UNKNOWN_AGE_H = 65535
@@ -102,9 +113,9 @@ def build_map(
     # A hazard this far outside the queried ground closes cells inside it.
     reach_m = hazard_margin_m + resolution_m / math.sqrt(2)
     wider_route = route and route.model_copy(update={"buffer_m": route.buffer_m + reach_m})
-    answer = client.query_area(
-        area, geometry=geometry, route=wider_route, kinds=[*hazard_kinds, TILE_KIND], timeout_s=timeout_s
-    )
+    coarse_kinds = [kind.name for kind in client.get_fleet(timeout_s=timeout_s).kinds if kind.name == COARSE_TILE_KIND]
+    kinds = [*hazard_kinds, TILE_KIND, *coarse_kinds]
+    answer = client.query_area(area, geometry=geometry, route=wider_route, kinds=kinds, timeout_s=timeout_s)
     check = answer.check_limits(max_age_s=max_age_s, kinds=hazard_kinds, min_history_s=min_history_s)
     if not (check or allow_unverified):
         raise UnverifiedError(check)
@@ -146,7 +157,7 @@ def fit_extent(bounds: Sequence[float], margin_m: float, resolution_m: float) ->
 def draw_tiles(cost_map: CostMap, client: Client, max_slope_deg: float, timeout_s: float | None) -> None:
     """The node has left out the tiles that better ones cover. Where the others overlap, the highest cost counts."""
     answer = cost_map.answer
-    on_board_ids = {header.id for header in answer.observations if header.kind == TILE_KIND}
+    on_board_ids = {header.id for header in answer.observations if header.kind in TILE_KINDS}
     tiles = [header for header in answer.current_observations if header.id in on_board_ids]
     cost_map.skipped_tiles |= {tile.id: UNCONFIRMED_CAUSE for tile in tiles if tile.is_unconfirmed}
     headers = [tile for tile in tiles if not tile.is_unconfirmed]

@@ -23,7 +23,18 @@ from shapely.geometry import shape
 
 from .footprint import Footprint, enclose_ground
 from .frame import MapFrame
-from .tile import MAX_CELL_M, Raster, TerrainError, Values, encode_tile, get_transformer, measure_cell_m
+from .tile import (
+    COARSE_TILE_KIND,
+    MAX_CELL_M,
+    MAX_FINE_SPACING_M,
+    TILE_KIND,
+    Raster,
+    TerrainError,
+    Values,
+    encode_tile,
+    get_transformer,
+    measure_cell_m,
+)
 
 CELL_M = 1.0
 SIDE_CELL_COUNT = 256
@@ -44,6 +55,7 @@ DEGREES_WKT = CRS.from_epsg(4326).to_wkt()
 class DerivedTile:
     payload: bytes
     footprint: Footprint
+    kind: str
 
 
 def fit_local_frame(transform: Affine, crs_wkt: str, column: float, row: float) -> tuple[MapFrame, Affine]:
@@ -72,13 +84,21 @@ def compute_slopes_deg(heights: Values, to_metres: Affine) -> Values:
 
 
 def iter_block_tiles(
-    elevation: Raster, interior: tuple[slice, slice], off_centre_heights: Sequence[Values] = ()
+    elevation: Raster,
+    interior: tuple[slice, slice],
+    off_centre_heights: Sequence[Values] = (),
+    sample_count: int | None = None,
 ) -> Iterator[DerivedTile]:
-    """Yield the tiles of the rows and columns `interior`. The other cells, and `off_centre_heights`, give slopes."""
+    """Yield the tiles of the rows and columns `interior`. The other cells, and `off_centre_heights`, give slopes.
+
+    `sample_count` is the number of cells with a measured height, if the others are interpolated.
+    """
     heights, (rows, columns) = elevation.values, interior
     if np.isnan(heights[interior]).all():
         return
     frame, to_metres = fit_local_frame(elevation.transform, elevation.crs_wkt, *np.divide(heights.shape[::-1], 2))
+    spacing_cells = math.sqrt(np.isfinite(heights).sum() / sample_count) if sample_count else 1
+    kind = TILE_KIND if spacing_cells * max(measure_cell_m(to_metres)) <= MAX_FINE_SPACING_M else COARSE_TILE_KIND
     slopes_deg = np.fmax.reduce([compute_slopes_deg(it, to_metres) for it in (heights, *off_centre_heights)])
     slopes_deg = np.where(np.isnan(heights), np.nan, slopes_deg)[interior]
     is_known = np.isfinite(slopes_deg)
@@ -97,7 +117,7 @@ def iter_block_tiles(
         part_heights, part_slopes = (np.where(is_in_part, it, np.nan)[box] for it in (heights[interior], slopes_deg))
         payload = encode_tile(Raster(part_heights, transform, elevation.crs_wkt), part_slopes)
         part_ground = shapely.MultiPolygon([polygon for polygon in ground.geoms if part.intersects(polygon)])
-        yield DerivedTile(payload, enclose_ground(part_ground, frame))
+        yield DerivedTile(payload, enclose_ground(part_ground, frame), kind)
 
 
 def split_evenly(cell_count: int) -> Iterator[tuple[int, int]]:
@@ -208,6 +228,7 @@ def iter_cloud_tiles(xs: Values, ys: Values, heights_m: Values, crs: CRS) -> Ite
         neighbours = itertools.product(range(column - 1, column + 2), range(row - 1, row + 2))
         corner = (column * SIDE_CELL_COUNT - margin, row * SIDE_CELL_COUNT - margin)
         nearby = np.concatenate([by_block[block] for block in neighbours if block in by_block]) - (*corner, 0)
-        heights = interpolate_heights(nearby[((nearby >= 0) & (nearby < side_count))[:, :2].all(axis=1)], side_count)
+        nearby = nearby[((nearby >= 0) & (nearby < side_count))[:, :2].all(axis=1)]
+        heights = interpolate_heights(nearby, side_count)
         elevation = Raster(heights[0], transform @ Affine.translation(*corner), crs_wkt)
-        yield from iter_block_tiles(elevation, (interior, interior), list(heights[1:]))
+        yield from iter_block_tiles(elevation, (interior, interior), list(heights[1:]), len(nearby))

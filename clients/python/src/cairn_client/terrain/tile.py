@@ -1,4 +1,4 @@
-"""The payload of the kind `terrain_tile`: a small GeoTIFF of elevation and slope. docs/terrain.md specifies it."""
+"""The payload of `TILE_KINDS`: a small GeoTIFF of elevation and slope. docs/terrain.md specifies it."""
 
 import math
 import warnings
@@ -14,6 +14,10 @@ from rasterio.errors import NotGeoreferencedWarning, RasterioError
 from rasterio.io import MemoryFile
 
 TILE_KIND = "terrain_tile"
+# For sources whose heights are over `MAX_FINE_SPACING_M` apart, so that their tiles hide no finer ones.
+COARSE_TILE_KIND = "coarse_terrain_tile"
+TILE_KINDS = (TILE_KIND, COARSE_TILE_KIND)
+MAX_FINE_SPACING_M = 1.5
 TILE_MEDIA_TYPE = "image/tiff; application=geotiff"
 MAX_SIDE_CELL_COUNT = 512
 MAX_CELL_M = 10
