@@ -1,10 +1,14 @@
 //! The published contact schedule, and earliest-arrival routing over it.
 
+mod beam;
+
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
+pub use self::beam::{Beam, Beams, MAX_BEAM_COUNT, count_peak_contacts};
 use crate::Timestamp;
 use crate::fleet::{Fleet, NodeId, Role};
 
@@ -76,7 +80,8 @@ impl Contact {
     }
 }
 
-/// A schedule, or the slice of one that a node needs: stations use all of it, other nodes their own contacts.
+/// A schedule, or the slice of one that a node needs: stations use all of it, other nodes their own contacts. Every slice has
+/// all the beams.
 #[derive(Clone, Debug, Default)]
 pub struct ContactPlan {
     contacts: Vec<Contact>,
@@ -84,6 +89,9 @@ pub struct ContactPlan {
     node_count: usize,
     /// Per node, by start time: the contact's index, and the latest end among this and the earlier contacts.
     by_node: FxHashMap<NodeId, Vec<(u32, Timestamp)>>,
+    beams: Arc<Beams>,
+    /// See [`Self::get_beam_robot_count`].
+    beam_robot_counts: Arc<BTreeMap<NodeId, u32>>,
 }
 
 impl ContactPlan {
@@ -98,7 +106,45 @@ impl ContactPlan {
                 entries.push((index as u32, latest_end));
             }
         }
-        Self { contacts, node_count: by_node.keys().max().map_or(0, |node| node.index() + 1), by_node }
+        let node_count = by_node.keys().max().map_or(0, |node| node.index() + 1);
+        Self { contacts, node_count, by_node, ..Self::default() }
+    }
+
+    /// Replaces the beams of a whole plan.
+    pub fn with_beams(self, beams: Beams) -> Self {
+        let count_robots =
+            |satellite| count_peak_contacts(self.iter_contacts(satellite, Timestamp::MIN, Timestamp::MAX));
+        let counts = beams.keys().map(|satellite| (*satellite, count_robots(*satellite))).collect();
+        self.with_counted_beams(beams, counts)
+    }
+
+    /// Replaces the beams of a slice. `robot_counts` has the whole plan's [`Self::get_beam_robot_count`] of each.
+    pub fn with_counted_beams(self, beams: Beams, robot_counts: BTreeMap<NodeId, u32>) -> Self {
+        Self { beams: beams.into(), beam_robot_counts: robot_counts.into(), ..self }
+    }
+
+    /// Returns a plan of `contacts` with the beams of this one.
+    pub fn replace_contacts(&self, contacts: Vec<Contact>) -> Self {
+        Self { beams: self.beams.clone(), beam_robot_counts: self.beam_robot_counts.clone(), ..Self::new(contacts) }
+    }
+
+    /// Returns the slice of a robot or a satellite.
+    pub fn to_slice(&self, node: NodeId) -> Self {
+        self.replace_contacts(self.iter_contacts(node, Timestamp::MIN, Timestamp::MAX).copied().collect())
+    }
+
+    pub fn beams(&self) -> &Beams {
+        &self.beams
+    }
+
+    pub fn get_beam(&self, satellite: NodeId) -> Option<Beam> {
+        self.beams.get(&satellite).copied()
+    }
+
+    /// Returns a bound on the robots that share the beam of `satellite`: the most contacts that it has at once in the whole
+    /// plan, those with stations and satellites included. A robot cannot tell that from its slice. It is 0 without a beam.
+    pub fn get_beam_robot_count(&self, satellite: NodeId) -> u32 {
+        self.beam_robot_counts.get(&satellite).copied().unwrap_or(0)
     }
 
     pub fn contacts(&self) -> &[Contact] {

@@ -23,7 +23,7 @@ const MIN_USUAL_DURATION_S: f64 = 1.0;
 const TIME_RANGE_S: RangeInclusive<f64> = 0.0..=MAX_TIME_S as f64;
 
 const DUPLEX_MODES: [(&str, bool); 2] = [("full", false), ("half", true)];
-const BOOLEANS: [(&str, bool); 4] = [("true", true), ("false", false), ("1", true), ("0", false)];
+pub(crate) const BOOLEANS: [(&str, bool); 4] = [("true", true), ("false", false), ("1", true), ("0", false)];
 const CONTACT_COLUMNS: [&str; 10] = [
     "start_s",
     "end_s",
@@ -251,7 +251,7 @@ pub fn parse_time(field: Field<'_>) -> table::Result<f64> {
 }
 
 /// A rate may have a fraction, which is rounded.
-fn parse_rate(field: Field<'_>) -> table::Result<u64> {
+pub(crate) fn parse_rate(field: Field<'_>) -> table::Result<u64> {
     let rate_bps = field.parse_number_in(0.0..=MAX_RATE_BPS as f64)?;
     if rate_bps < 1000.0 { field.parse_integer() } else { Ok(rate_bps.round() as u64) }
 }

@@ -2,6 +2,7 @@
 //! from orbits, and the choice, import and assessment of plans. Nothing here runs on a node, or uses the testbed.
 
 pub mod areas;
+pub mod beams;
 pub mod choice;
 pub mod contacts;
 pub mod kinds;

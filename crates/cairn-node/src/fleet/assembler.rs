@@ -64,7 +64,7 @@ impl Assembler {
         let fleet = apply_manifest(&mut pages, &keyring)?;
         let member = fleet.nodes.get(node.index()).context("the manifest is older than this node's certificate")?;
         let plan_audience = get_plan_audience(node, member.role);
-        let plan = ContactPlan::new(decode_slice(pages.get_plan_pages(), plan_audience)?);
+        let plan = decode_slice(pages.get_plan_pages(), plan_audience)?;
         Ok(Self {
             node,
             keyring,
@@ -159,8 +159,8 @@ impl Assembler {
         }
         if std::mem::take(&mut self.is_plan_stale) {
             match decode_slice(self.pages.get_plan_pages(), self.plan_audience) {
-                Ok(contacts) => {
-                    self.plan = Arc::new(ContactPlan::new(contacts));
+                Ok(plan) => {
+                    self.plan = Arc::new(plan);
                     changes.plan = Some(self.get_plan());
                 }
                 Err(error) => tracing::error!("keeping the previous plan: {error:#}"),

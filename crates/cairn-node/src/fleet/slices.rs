@@ -1,11 +1,11 @@
 //! Slices of the contact plan, and their pages. Tags are frozen; a later release may only add to them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result, ensure};
 use cairn_model::Timestamp;
 use cairn_model::fleet::{NodeId, Role};
-use cairn_model::plan::Contact;
+use cairn_model::plan::{Beam, Beams, Contact, ContactPlan};
 use cairn_model::record::{Audience, Record};
 use prost::Message;
 
@@ -29,6 +29,21 @@ struct PlanPage {
     /// Only in the first page of the stations' slice, and absent if the first release signed it.
     #[prost(message, optional, tag = "4")]
     history: Option<PlanHistory>,
+    /// Only in the first page of a slice. Nodes up to release 0.4.0 ignore it, and forward the page whole.
+    #[prost(message, repeated, tag = "5")]
+    beams: Vec<BeamEntry>,
+}
+
+/// The satellites that have equal beams.
+#[derive(Message)]
+struct BeamEntry {
+    #[prost(uint64, tag = "1")]
+    down_bps: u64,
+    #[prost(bool, tag = "2")]
+    is_multicast: bool,
+    /// Per satellite: its node index, and its [`ContactPlan::get_beam_robot_count`].
+    #[prost(uint32, repeated, tag = "3")]
+    rows: Vec<u32>,
 }
 
 /// How a plan came about.
@@ -97,21 +112,32 @@ pub fn get_plan_audience(node: NodeId, role: Role) -> Audience {
 }
 
 /// Returns at least one page body, so that an empty slice also replaces its predecessor.
-pub fn encode_slice<'a>(
-    contacts_by_start: impl Iterator<Item = &'a Contact>,
-    mut history: Option<PlanHistory>,
-) -> Vec<Vec<u8>> {
-    let contacts: Vec<_> = contacts_by_start.collect();
-    let page_count = contacts.len().div_ceil(CONTACTS_PER_PAGE).max(1) as u32;
-    let mut chunks = contacts.chunks(CONTACTS_PER_PAGE);
-    (0..page_count).map(|_| encode_page(chunks.next().unwrap_or_default(), page_count, history.take())).collect()
+pub fn encode_slice(slice: &ContactPlan, history: Option<PlanHistory>) -> Vec<Vec<u8>> {
+    let page_count = slice.contacts().len().div_ceil(CONTACTS_PER_PAGE).max(1) as u32;
+    let mut chunks = slice.contacts().chunks(CONTACTS_PER_PAGE);
+    let first_page = PlanPage { page_count, history, beams: encode_beams(slice), ..PlanPage::default() };
+    let later_pages = (1..page_count).map(|_| PlanPage { page_count, ..PlanPage::default() });
+    [first_page]
+        .into_iter()
+        .chain(later_pages)
+        .map(|page| encode_page(page, chunks.next().unwrap_or_default()))
+        .collect()
 }
 
-fn encode_page(contacts: &[&Contact], page_count: u32, history: Option<PlanHistory>) -> Vec<u8> {
-    let mut page = PlanPage { page_count, history, ..PlanPage::default() };
+fn encode_beams(slice: &ContactPlan) -> Vec<BeamEntry> {
+    let mut rows_by_beam = BTreeMap::<Beam, Vec<u32>>::new();
+    for (&satellite, &beam) in slice.beams() {
+        rows_by_beam.entry(beam).or_default().extend([satellite.0.into(), slice.get_beam_robot_count(satellite)]);
+    }
+    let to_entry = |(Beam { down_bps, is_multicast }, rows)| BeamEntry { down_bps, is_multicast, rows };
+    rows_by_beam.into_iter().map(to_entry).collect()
+}
+
+/// Returns the encoding of `page` with `contacts` added.
+fn encode_page(mut page: PlanPage, contacts: &[Contact]) -> Vec<u8> {
     let (mut link_indexes, mut previous_start_at) = (HashMap::new(), 0);
     for contact in contacts {
-        let Contact { start_at, end_at, rate_ab_bps, rate_ba_bps, is_half_duplex, delay_ms, loss, .. } = **contact;
+        let Contact { start_at, end_at, rate_ab_bps, rate_ba_bps, is_half_duplex, delay_ms, loss, .. } = *contact;
         let link = LinkEntry { rate_ab_bps, rate_ba_bps, is_half_duplex, delay_ms, loss };
         let link_index = *link_indexes.entry(link.encode_to_vec()).or_insert_with(|| {
             page.links.push(link);
@@ -124,9 +150,9 @@ fn encode_page(contacts: &[&Contact], page_count: u32, history: Option<PlanHisto
     page.encode_to_vec()
 }
 
-/// Returns the contacts of a slice by start time. Where the version changes from one page to the next, the later page
+/// Returns a slice, with the beams of its first page. Where the version changes from one page to the next, the later page
 /// contributes only the contacts that start after those before it, so a partial update never lists a pass twice.
-pub fn decode_slice(pages: &PageSet, audience: Audience) -> Result<Vec<Contact>> {
+pub fn decode_slice(pages: &PageSet, audience: Audience) -> Result<ContactPlan> {
     let pages = pages.decode_section::<PlanPage>(Section::Plan, audience)?;
     let page_count = pages.first().map_or(0, |(_, page)| page.page_count as usize);
     let mut contacts: Vec<Contact> = Vec::new();
@@ -137,7 +163,17 @@ pub fn decode_slice(pages: &PageSet, audience: Audience) -> Result<Vec<Contact>>
         }
     }
     contacts.shrink_to_fit();
-    Ok(contacts)
+    let (mut beams, mut robot_counts) = (Beams::new(), BTreeMap::new());
+    for &BeamEntry { down_bps, is_multicast, ref rows } in pages.iter().take(1).flat_map(|(_, page)| &page.beams) {
+        let (rows, remainder) = rows.as_chunks();
+        ensure!(remainder.is_empty(), "a plan page ends with an incomplete beam");
+        for &[satellite, robot_count] in rows {
+            let satellite = NodeId(satellite.try_into()?);
+            beams.insert(satellite, Beam { down_bps, is_multicast });
+            robot_counts.insert(satellite, robot_count);
+        }
+    }
+    Ok(ContactPlan::new(contacts).with_counted_beams(beams, robot_counts))
 }
 
 fn decode_page(page: &PlanPage) -> Result<Vec<Contact>> {

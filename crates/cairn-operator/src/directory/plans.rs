@@ -3,7 +3,7 @@
 use anyhow::{Result, bail, ensure};
 use cairn_model::Timestamp;
 use cairn_model::fleet::Role;
-use cairn_model::plan::{Contact, ContactPlan};
+use cairn_model::plan::{Beams, Contact, ContactPlan, MAX_BEAM_COUNT};
 use cairn_model::record::{Audience, Record};
 use cairn_node::fleet::manifest::format_time;
 use cairn_node::fleet::pages::{PageSet, Section};
@@ -31,14 +31,20 @@ pub enum QueuedPlans {
 #[derive(Clone, Debug)]
 pub struct PlanDraft {
     pub contacts: Vec<Contact>,
+    /// Those of the previous plan, unless the caller replaces them. They apply to all `contacts`, queued ones too.
+    pub beams: Beams,
     /// The start of the first queued plan, whether it is kept or discarded.
     pub queued_start_at: Option<Timestamp>,
     file_starts: Vec<Timestamp>,
 }
 
 impl Operator {
-    pub fn list_contacts(&self) -> Result<Vec<Contact>> {
+    pub fn decode_plan(&self) -> Result<ContactPlan> {
         decode_slice(&self.plan_pages, Audience::Stations)
+    }
+
+    pub fn list_contacts(&self) -> Result<Vec<Contact>> {
+        Ok(self.decode_plan()?.contacts().to_vec())
     }
 
     /// Returns the plan in which `contacts` apply from [`find_file_start`]. The previous plan's contacts between `now` and
@@ -53,14 +59,15 @@ impl Operator {
     ) -> Result<PlanDraft> {
         ensure!(!self.plan_pages.iter().any(has_unknown_fields), "the plan {LATER_RELEASE_MESSAGE}");
         let fleet = self.get_fleet()?;
-        let previous = self.list_contacts()?;
+        let previous_plan = self.decode_plan()?;
+        let previous = previous_plan.contacts();
         let file_start_at = find_file_start(&fleet, contacts, start_at);
         let file_end_at = list_passes(&fleet, contacts).iter().map(|pass| pass.end_at).fold(now, Timestamp::max);
         let mut file_starts = match self.decode_history()? {
             Some(history) => history.file_starts,
             // The first release did not record where its files start, so passes after the new file count as queued.
             None => {
-                let starts = list_passes(&fleet, &previous).into_iter().map(|pass| pass.start_at);
+                let starts = list_passes(&fleet, previous).into_iter().map(|pass| pass.start_at);
                 Vec::from_iter(starts.filter(|start_at| *start_at >= file_end_at).min())
             }
         };
@@ -90,13 +97,18 @@ impl Operator {
         };
         let earlier = previous.iter().filter_map(clip_earlier).filter(|contact| contact.end_at > now);
         let replacing = clip_contacts(contacts, replacing_from..replaced_until);
-        let later = clip_contacts(&previous, replaced_until..Timestamp::MAX);
-        Ok(PlanDraft { contacts: earlier.chain(replacing).chain(later).collect(), queued_start_at, file_starts })
+        let later = clip_contacts(previous, replaced_until..Timestamp::MAX);
+        let contacts = earlier.chain(replacing).chain(later).collect();
+        Ok(PlanDraft { contacts, beams: previous_plan.beams().clone(), queued_start_at, file_starts })
     }
 
-    /// Replaces the whole plan with `contacts`.
+    /// Replaces the whole plan with `contacts`, without beams.
     pub fn set_plan(&mut self, contacts: &[Contact]) -> Result<()> {
-        self.sign_plan(PlanDraft { contacts: contacts.to_vec(), queued_start_at: None, file_starts: Vec::new() })
+        self.set_plan_with_beams(contacts, Beams::new())
+    }
+
+    pub fn set_plan_with_beams(&mut self, contacts: &[Contact], beams: Beams) -> Result<()> {
+        self.sign_plan(PlanDraft { contacts: contacts.to_vec(), beams, queued_start_at: None, file_starts: Vec::new() })
     }
 
     /// Stations get all of the plan, and every other node its own contacts.
@@ -105,14 +117,20 @@ impl Operator {
             let is_enrolled = contact.node_a.max(contact.node_b).index() < self.manifest.members.len();
             ensure!(is_enrolled, "{contact:?} names a node that is not in the manifest");
         }
+        for satellite in draft.beams.keys() {
+            let role = self.manifest.members.get(satellite.index()).map(|member| member.to_member().role);
+            ensure!(role == Some(Role::Satellite), "{satellite:?} has a beam, but is no satellite of the manifest");
+        }
+        let beam_count = draft.beams.len();
+        ensure!(beam_count <= MAX_BEAM_COUNT, "the plan has {beam_count} beams; the limit is {MAX_BEAM_COUNT}");
         let mut ancestor_ids = self.decode_history()?.unwrap_or_default().ancestor_ids;
         ancestor_ids.extend(get_first_page(&self.plan_pages).map(get_plan_id));
         ancestor_ids.drain(..ancestor_ids.len().saturating_sub(MAX_ANCESTOR_COUNT));
         let history = PlanHistory { ancestor_ids, file_starts: draft.file_starts };
 
-        let plan = ContactPlan::new(draft.contacts);
+        let plan = ContactPlan::new(draft.contacts).with_beams(draft.beams);
         let number = choose_next_number(&self.plan_pages);
-        let bodies = encode_slice(plan.contacts().iter(), Some(history));
+        let bodies = encode_slice(&plan, Some(history));
         let station_pages = self.sign_slice(Audience::Stations, bodies, number).collect();
         self.commit_plan(station_pages, &plan)
     }
@@ -122,7 +140,7 @@ impl Operator {
         let mut pages = station_pages;
         let number = pages.get_number();
         for (node, _, _) in self.iter_members().filter(|(_, role, _)| *role != Role::Station) {
-            let bodies = encode_slice(plan.iter_contacts(node, Timestamp::MIN, Timestamp::MAX), None);
+            let bodies = encode_slice(&plan.to_slice(node), None);
             for page in self.sign_slice(Audience::Node(node), bodies, number) {
                 pages.insert(page);
             }

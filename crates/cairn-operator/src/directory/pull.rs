@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail, ensure};
 use cairn_model::Timestamp;
 use cairn_model::fleet::NodeId;
-use cairn_model::plan::ContactPlan;
 use cairn_model::record::{Audience, Record};
 use cairn_node::fleet::bundle::{CA_FILE, MANIFEST_FILE, PLAN_FILE};
 use cairn_node::fleet::files::replace_file;
@@ -19,6 +18,7 @@ use cairn_node::fleet::{HeldPages, abbreviate_list};
 
 use super::Operator;
 use super::changes::set_retracted;
+use crate::beams::write_beams;
 use crate::contacts::write_plan;
 
 #[derive(Debug, Default)]
@@ -39,6 +39,8 @@ pub struct DroppedPlan {
     /// The file that has its contacts, and the time from which that counts.
     pub path: PathBuf,
     pub start: jiff::Timestamp,
+    /// The file that has its beams, if they differ from the station's.
+    pub beams_path: Option<PathBuf>,
 }
 
 impl Operator {
@@ -135,6 +137,7 @@ impl Operator {
 
     fn pull_plan(&mut self, local: &Manifest, remote_pages: &PageSet, report: &mut PullReport) -> Result<()> {
         let Some(remote_page) = get_first_page(remote_pages) else { return Ok(()) };
+        let plan = decode_slice(remote_pages, Audience::Stations)?;
         if let Some(local_page) = get_first_page(&self.plan_pages) {
             // After a conflict, the node indexes in an unpublished plan can mean other nodes.
             let is_valid = report.conflicting_names.is_empty() || local_page == remote_page;
@@ -144,12 +147,19 @@ impl Operator {
             if !descends_from(remote_page, local_page)? {
                 let number = local_page.version;
                 let path = self.directory.join(format!("unpublished-plan-{number}.csv"));
-                let start = write_plan(&path, &self.list_contacts()?, |node| &local.members[node.index()].name)?;
+                let (dropped, get_name) =
+                    (self.decode_plan()?, |node: NodeId| local.members[node.index()].name.as_str());
+                let start = write_plan(&path, dropped.contacts(), get_name)?;
                 File::open(&path)?.sync_all()?;
-                report.dropped_plan = Some(DroppedPlan { number, path, start });
+                let beams_path = (dropped.beams() != plan.beams())
+                    .then(|| self.directory.join(format!("unpublished-beams-{number}.csv")));
+                if let Some(beams_path) = &beams_path {
+                    write_beams(beams_path, dropped.beams(), get_name)?;
+                    File::open(beams_path)?.sync_all()?;
+                }
+                report.dropped_plan = Some(DroppedPlan { number, path, start, beams_path });
             }
         }
-        let plan = ContactPlan::new(decode_slice(remote_pages, Audience::Stations)?);
         let station_pages = remote_pages.iter().filter(|page| page.version == remote_page.version);
         self.commit_plan(station_pages.cloned().collect(), &plan)
     }

@@ -4,7 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use cairn_model::fleet::{Area, NodeId, Role};
 use cairn_model::grid::Resolution;
-use cairn_model::plan::Contact;
+use cairn_model::plan::{Beam, Beams, Contact, ContactPlan};
 use cairn_model::record::{Record, Signer};
 use cairn_model::value::{Kind, ValueModel};
 use cairn_node::config::Config;
@@ -258,6 +258,36 @@ fn future_plan_keeps_the_contacts_until_it_starts() {
     assert_eq!(operator.list_contacts().unwrap(), expected);
 }
 
+#[test]
+fn every_slice_has_the_beams_and_a_splice_keeps_them() {
+    let (_directory, mut operator) = create_fleet();
+    let beams = Beams::from([(SATELLITE, Beam { down_bps: 8_200_000, is_multicast: true })]);
+    let mut contacts = build_contacts(0..20_000);
+    contacts[41].start_at = contacts[40].start_at;
+    operator.set_plan_with_beams(&contacts, beams.clone()).unwrap();
+    let draft = operator.draft_plan(None, &build_contacts(60..10_000), 20 * 60_000, QueuedPlans::KeepUnlessOverlapped);
+    operator.sign_plan(draft.unwrap()).unwrap();
+    for name in ["station", "satellite", "robot"] {
+        let plan = load_bundle(&operator, name).assembler.get_plan();
+        assert_eq!((plan.beams(), plan.get_beam_robot_count(SATELLITE)), (&beams, 2), "{name}");
+    }
+
+    let mut robot = load_bundle(&operator, "robot");
+    operator.set_plan(&contacts).unwrap();
+    assert_eq!(apply_records(&mut robot, &operator.list_records()).plan.unwrap().get_beam(SATELLITE), None);
+    let error = operator.set_plan_with_beams(&contacts, Beams::from([(ROBOT, beams[&SATELLITE])])).unwrap_err();
+    assert!(error.to_string().contains("is no satellite"), "{error}");
+}
+
+/// Release 0.4.0 skips the field, and decodes the same contacts from the bytes before it.
+#[test]
+fn beams_are_one_frozen_field_at_the_end_of_the_first_page() {
+    let plan = ContactPlan::new(build_contacts(5..6));
+    let beams = Beams::from([(SATELLITE, Beam { down_bps: 8_200_000, is_multicast: true })]);
+    let [without, with] = [plan.clone(), plan.with_beams(beams)].map(|plan| slices::encode_slice(&plan, None));
+    assert_eq!(hex::encode(with[0].strip_prefix(&without[0][..]).unwrap()), "2a0b08c0bef40310011a020101");
+}
+
 /// Nodes in the field hold pages in this encoding, so it must never change.
 #[test]
 fn page_encoding_is_frozen() {
@@ -273,7 +303,7 @@ fn page_encoding_is_frozen() {
     manifest.members.push(member);
     let target = manifest::RetractionTarget { id: "i".into(), source: 4, start_at: 5, end_at: 6, ..Default::default() };
     manifest.retractions.push(manifest::Retraction { target, is_undone: false, change_number: 0 });
-    let plan = (pages::Section::Plan, slices::encode_slice(build_contacts(5..6).iter(), None));
+    let plan = (pages::Section::Plan, slices::encode_slice(&ContactPlan::new(build_contacts(5..6)), None));
     let sections =
         manifest.encode_sections().into_iter().chain([(pages::Section::Areas, manifest.encode_areas(0)), plan]);
     let actual: Vec<_> =

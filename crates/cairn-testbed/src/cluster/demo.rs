@@ -68,6 +68,7 @@ pub fn build_demo_scenario() -> Scenario {
             .flat_map(|cycle| (0..ROBOT_COUNT).map(move |robot| build_visit(robot, cycle)))
             .collect(),
         faults: Vec::new(),
+        beams: Default::default(),
     }
 }
 

@@ -142,9 +142,9 @@ fn sync_tree(path: &Path) -> std::io::Result<()> {
 /// Hashes the parsed rows, so that the spelling and compression of the files do not matter.
 fn compute_digest(scenario: &Scenario) -> Result<String> {
     use std::io::Write;
-    let Scenario { settings, nodes, contacts, observations, areas, visits, faults } = scenario;
+    let Scenario { settings, nodes, contacts, beams, observations, areas, visits, faults } = scenario;
     let mut hasher = std::io::BufWriter::new(blake3::Hasher::new());
-    write!(hasher, "{settings:?}{nodes:?}{contacts:?}{observations:?}{visits:?}{faults:?}")?;
+    write!(hasher, "{settings:?}{nodes:?}{contacts:?}{beams:?}{observations:?}{visits:?}{faults:?}")?;
     areas.iter().try_for_each(|area| write!(hasher, "{:?}{:?}", area.name, area.geometry))?;
     hasher.flush()?;
     Ok(hasher.get_ref().finalize().to_string())

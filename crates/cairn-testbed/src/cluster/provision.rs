@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use cairn_client::{Client, ClientOptions};
 use cairn_model::fleet::{NodeId, Role};
-use cairn_model::plan::Contact;
+use cairn_model::plan::{Beam, Contact};
 use cairn_node::address::LinkAddress;
 use cairn_node::config::{Config, Scope};
 use cairn_node::emulation::EmulationConfig;
@@ -41,7 +41,9 @@ pub(super) fn provision_fleet(
     };
     let published_contacts = options.published_contacts.as_ref().unwrap_or(&scenario.contacts);
     let plan: Vec<_> = published_contacts.iter().filter(|row| row.is_published).map(to_contact).collect();
-    operator.set_plan(&plan)?;
+    let scale_beam = |beam: &Beam| Beam { down_bps: scale_value(beam.down_bps, options), ..*beam };
+    operator
+        .set_plan_with_beams(&plan, scenario.beams.iter().map(|(node, beam)| (*node, scale_beam(beam))).collect())?;
     Ok(operator.get_bundle_directory(""))
 }
 

@@ -17,6 +17,7 @@ use anyhow::{Result, ensure};
 use cairn_model::Timestamp;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::grid::Resolution;
+use cairn_model::plan::{Beam, Beams};
 use cairn_operator::choice::{Problem, choose_plan};
 use cairn_operator::kinds::read_value_model;
 use cairn_operator::orbit::{Orbit, build_walker_star, predict_windows, read_orbits};
@@ -125,6 +126,10 @@ pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario> {
     let stations = locate_stations(options.robots + orbits.len(), options.stations);
     let windows =
         predict_windows(&orbits, first_satellite, [&robots, &stations], start_at, duration_s, &options.links)?;
+    let beam = Beam { down_bps: (options.beam_mbps * 1e6).round() as u64, is_multicast: options.multicast };
+    ensure!(beam.down_bps > 0 || !beam.is_multicast, "--multicast needs --beam-mbps above 0");
+    let satellites = (first_satellite.0..).take(orbits.len()).map(NodeId);
+    let beams: Beams = satellites.filter(|_| beam.down_bps > 0).map(|satellite| (satellite, beam)).collect();
     let problem = Problem::new([&robots, &stations], &windows, 0.0..duration_s, options.links.limits);
     let mut contacts =
         if options.choose_passes { choose_plan(&problem)?.contacts } else { grants::grant_contacts(&problem) };
@@ -145,7 +150,7 @@ pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario> {
     };
     let visits = routes.into_iter().flat_map(|route| route.visits).collect();
     let mut scenario =
-        Scenario { settings, nodes, contacts, observations, areas: terrain.areas, visits, faults: Vec::new() };
+        Scenario { settings, nodes, contacts, beams, observations, areas: terrain.areas, visits, faults: Vec::new() };
     network::apply_topology(&mut scenario, options);
     scenario.faults = disruptions::generate_faults(&scenario, options);
     Ok(scenario)

@@ -157,9 +157,15 @@ pub struct GenerateOptions {
     #[arg(long, help_heading = "Links", default_value_t = 0.0, value_parser = parse_within(0.0..=1e6))]
     #[arg(conflicts_with = "orbits")]
     pub crosslink_mbps: f64,
+    /// Rate that all robots below one satellite share for their downloads; 0 for independent channels
+    #[arg(long, help_heading = "Links", default_value_t = 0.0, value_parser = parse_within(0.0..=1e6))]
+    pub beam_mbps: f64,
+    /// Every linked robot can receive what a beam carries
+    #[arg(long, help_heading = "Links", requires = "beam_mbps")]
+    pub multicast: bool,
     /// Satellites store nothing: each pass connects its robot to a station
     #[arg(long, help_heading = "Links")]
-    #[arg(conflicts_with_all = ["lost_satellites", "weather_outage_share", "slow_feeder_share", "crosslink_mbps"])]
+    #[arg(conflicts_with_all = ["lost_satellites", "weather_outage_share", "slow_feeder_share", "crosslink_mbps", "beam_mbps"])]
     pub bent_pipe: bool,
     #[command(flatten)]
     pub links: LinkOptions,

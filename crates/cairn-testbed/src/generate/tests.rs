@@ -272,3 +272,14 @@ fn failed_radios_and_slow_feeders_strike_their_own_passes() {
     let slow_count = scenario.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::LinkSlow { .. })).count();
     assert_eq!(slow_count, count_contacts(&scenario, [Role::Station, Role::Satellite]));
 }
+
+#[test]
+fn beam_options_give_every_satellite_a_beam() {
+    let scenario = generate_with("--robots 2 --hours 1 --beam-mbps 8.2 --multicast");
+    let expected =
+        scenario.iter_role(Role::Satellite).map(|node| (node, Beam { down_bps: 8_200_000, is_multicast: true }));
+    assert_eq!(scenario.beams, expected.collect());
+    assert!(generate_with("--robots 2 --hours 1").beams.is_empty());
+    assert!(parse_options("--multicast").is_err() && parse_options("--bent-pipe --beam-mbps 1").is_err());
+    assert!(generate_scenario(&parse_options("--beam-mbps 0 --multicast").unwrap()).is_err());
+}

@@ -12,7 +12,7 @@ mod write;
 
 use cairn_model::fleet::{Area, Fleet, Member, NodeId, Retractions, Role};
 use cairn_model::grid::Position;
-use cairn_model::plan::ContactPlan;
+use cairn_model::plan::{Beam, Beams, ContactPlan};
 use cairn_model::value::KindId;
 use cairn_operator::contacts::add_seconds;
 
@@ -39,6 +39,7 @@ pub struct Scenario {
     pub nodes: Vec<NodeRow>,
     /// Sorted by `start_s`.
     pub contacts: Vec<ContactRow>,
+    pub beams: Beams,
     /// Sorted by `time_s`.
     pub observations: Vec<Observation>,
     pub areas: Vec<Area>,
@@ -120,10 +121,16 @@ impl Scenario {
         }
     }
 
-    /// Returns the plan that nodes are given: the contacts with `is_published`.
+    /// Returns the plan that nodes are given: the contacts with `is_published`, and the beams.
     pub fn to_published_plan(&self) -> ContactPlan {
         let published = self.contacts.iter().filter(|contact| contact.is_published);
-        ContactPlan::new(published.map(|contact| contact.to_contact(self.settings.start_at)).collect())
+        let contacts = published.map(|contact| contact.to_contact(self.settings.start_at));
+        ContactPlan::new(contacts.collect()).with_beams(self.beams.clone())
+    }
+
+    /// Returns the beam that carries what `sender` sends to `receiver`, if one does.
+    pub fn find_beam(&self, sender: NodeId, receiver: NodeId) -> Option<Beam> {
+        self.beams.get(&sender).copied().filter(|_| self.get_role(receiver) == Role::Robot)
     }
 
     /// Returns every contact, published or not, at the same index as in [`Self::contacts`].

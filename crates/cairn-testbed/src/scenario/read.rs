@@ -8,6 +8,7 @@ use cairn_model::geometry::DuplicateNames;
 use cairn_model::grid::{Position, get_max_radius_m};
 use cairn_model::value::KindId;
 use cairn_operator::areas::read_areas;
+use cairn_operator::beams::read_beams;
 use cairn_operator::contacts::{parse_time, read_contacts, require_sorted};
 use cairn_operator::nodes::{NameIndex, read_nodes};
 use cairn_operator::table::{self, Field, check_digit_groups, check_title, find_table, read_large_table, read_table};
@@ -21,13 +22,16 @@ impl Scenario {
         let nodes = read_nodes(&find_table(directory, "nodes"))?;
         let node_names = NameIndex::new("nodes.csv", nodes.iter().map(|node| node.name.as_str()));
         let contacts = read_contacts(&find_table(directory, "contacts"), &node_names)?;
+        let beams_path = find_table(directory, "beams");
+        let get_role = |node: NodeId| nodes[node.index()].role;
+        let beams = if beams_path.exists() { read_beams(&beams_path, &node_names, get_role)? } else { Beams::new() };
         let areas = read_areas(&directory.join("areas.geojson"), settings.model.resolution, DuplicateNames::Refuse)?;
         let reader = WorkloadReader { settings: &settings, nodes: &nodes, node_names };
         let visits = reader.read_visits(&find_table(directory, "visits"), &areas)?;
         let faults_path = find_table(directory, "faults");
         let faults = if faults_path.exists() { reader.read_faults(&faults_path)? } else { Vec::new() };
         let observations = reader.read_observations(&find_table(directory, "observations"))?;
-        Ok(Self { settings, nodes, contacts, observations, areas, visits, faults })
+        Ok(Self { settings, nodes, contacts, beams, observations, areas, visits, faults })
     }
 }
 

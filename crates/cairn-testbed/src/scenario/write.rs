@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use cairn_operator::beams::write_beams;
 use cairn_operator::contacts::write_contacts;
 use cairn_operator::nodes::write_nodes;
 use cairn_operator::table::{self, format_decimal, write_table};
@@ -19,7 +20,7 @@ impl Scenario {
 
     fn write_files(&self, directory: &Path) -> Result<()> {
         fs::create_dir_all(directory)?;
-        for name in ["nodes", "contacts", "observations", "visits", "faults"] {
+        for name in ["nodes", "contacts", "beams", "observations", "visits", "faults"] {
             table::remove_table(directory, name)?;
         }
         fs::write(directory.join("scenario.toml"), self.settings.to_toml()?)?;
@@ -32,6 +33,9 @@ impl Scenario {
         fs::write(directory.join("areas.geojson"), collection.to_string())?;
         write_nodes(&directory.join("nodes.csv"), &self.nodes)?;
         write_contacts(&directory.join("contacts.csv"), &self.contacts, |node| self.get_name(node))?;
+        if !self.beams.is_empty() {
+            write_beams(&directory.join("beams.csv"), &self.beams, |node| self.get_name(node))?;
+        }
         self.write_observations(&directory.join("observations.csv"))?;
         self.write_visits(&directory.join("visits.csv"))?;
         if !self.faults.is_empty() {

@@ -126,6 +126,7 @@ impl Builder {
             areas: areas.into(),
             visits: Vec::new(),
             faults: Vec::new(),
+            beams: Default::default(),
         };
         Self { random, scenario, active_s: ACTIVE_CYCLES * cycle_s }
     }

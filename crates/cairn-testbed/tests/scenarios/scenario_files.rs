@@ -1,5 +1,6 @@
 //! Loading, validation and writing of scenario directories.
 
+use cairn_model::plan::Beam;
 use cairn_testbed::scenario::{Availability, FaultKind, Scenario};
 
 use crate::fixture::*;
@@ -19,6 +20,36 @@ fn scenario_survives_a_round_trip() {
     scenario.write(directory.path()).unwrap();
     assert_eq!(format!("{:?}", Scenario::load(directory.path()).unwrap()), format!("{scenario:?}"));
     assert!(std::fs::read_to_string(directory.path().join("nodes.csv")).unwrap().contains("\"'=1+"));
+}
+
+#[test]
+fn beams_are_optional_checked_and_published() {
+    let directory = tempfile::tempdir().unwrap();
+    load_scenario(&[]).unwrap().write(directory.path()).unwrap();
+    let load_with = |text: &str| {
+        std::fs::write(directory.path().join("beams.csv"), text).unwrap();
+        Scenario::load(directory.path())
+    };
+    let header = "satellite,down_bps,is_multicast";
+    for (row, expected) in [
+        ("rover,1e6,true", "line 2: satellite \"rover\" does not have the role satellite"),
+        ("relai,1e6,true", "line 2: satellite \"relai\" is not in nodes.csv"),
+        ("relay,0,true", "line 2: down_bps \"0\" is not positive"),
+        ("relay,1e6,", "line 2: is_multicast \"\" is not one of true, false"),
+        ("relay,1e6,1\nrelay,2e6,1", "line 3: satellite \"relay\" already has a beam on line 2"),
+    ] {
+        assert_error(load_with(&format!("{header}\n{row}")), expected);
+    }
+    assert_error(load_with("satellite,down_bps,Has multicast\nrelay,1e6,1"), "name it is_multicast");
+    assert!(!load_with("node;Down bps\nrelay;8 200 000").unwrap().beams[&RELAY].is_multicast);
+
+    load_with(&format!("{header}\nrelay,8200000,TRUE")).unwrap().write(directory.path()).unwrap();
+    let scenario = Scenario::load(directory.path()).unwrap();
+    let expected = Some(Beam { down_bps: 8_200_000, is_multicast: true });
+    assert_eq!(scenario.to_published_plan().get_beam(RELAY), expected);
+    assert_eq!([ROVER, NORTH].map(|receiver| scenario.find_beam(RELAY, receiver)), [expected, None]);
+    Scenario { beams: Default::default(), ..scenario }.write(directory.path()).unwrap();
+    assert!(Scenario::load(directory.path()).unwrap().beams.is_empty());
 }
 
 #[test]

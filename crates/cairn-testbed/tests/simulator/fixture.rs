@@ -60,6 +60,7 @@ pub fn build_scenario(observation_count: u32, size_bytes: u32) -> Scenario {
         areas: vec![Area::new("basin".into(), Rect::new((20.0, 70.0), (20.14, 70.05)).to_polygon().into(), RESOLUTION)],
         visits: vec![Visit { robot: ROVER, area: 0, notice, entry_s: Some(900.0) }],
         faults: Vec::new(),
+        beams: Default::default(),
     }
 }
 

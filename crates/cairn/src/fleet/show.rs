@@ -170,8 +170,11 @@ pub fn list_differences(operator: &Operator, in_force: &HeldPages) -> Result<Vec
     let is_same_plan = get_first_page(plan_pages).is_none_or(|page| operator.list_plan_records().contains(page));
     if number != number_in_force || !is_same_plan {
         let previous = decode_slice(plan_pages, Audience::Stations)?;
-        let comparison = compare_plans(&previous, &operator.list_contacts()?, jiff::Timestamp::now().as_millisecond());
-        changes.push(format!("replace plan {number_in_force} with plan {number}; coming contacts: {comparison}"));
+        let next = operator.decode_plan()?;
+        let comparison = compare_plans(previous.contacts(), next.contacts(), jiff::Timestamp::now().as_millisecond());
+        let beams = if previous.beams() == next.beams() { "" } else { "; the beams differ" };
+        changes
+            .push(format!("replace plan {number_in_force} with plan {number}; coming contacts: {comparison}{beams}"));
     }
     Ok(changes)
 }

@@ -141,9 +141,11 @@ pub fn pull_directory(directory: &Path, connection: &Connection) -> Result<()> {
         );
     }
     if let Some(plan) = &report.dropped_plan {
+        let beams_option =
+            plan.beams_path.as_ref().map_or(String::new(), |path| format!(" --beams {}", path.display()));
         eprintln!(
             "warning: the station's plan has replaced the directory's plan {}; to restore that, run \
-             `cairn plan publish {} --start {}`",
+             `cairn plan publish {} --start {}{beams_option}`",
             plan.number,
             plan.path.display(),
             plan.start

@@ -36,7 +36,7 @@ pub fn show_plan(arguments: ShowArguments) -> Result<()> {
     let fleet = manifest.to_fleet()?;
     ensure!(plan_pages.get_number() > 0, "there is no plan yet");
     let Some(first_page) = get_first_page(plan_pages) else { bail!("only a station has the whole plan") };
-    let plan = ContactPlan::new(decode_slice(plan_pages, Audience::Stations)?);
+    let plan = decode_slice(plan_pages, Audience::Stations)?;
     let is_enrolled = |contact: &Contact| contact.node_a.max(contact.node_b).index() < fleet.nodes.len();
     ensure!(plan.contacts().iter().all(is_enrolled), "the plan names nodes of a manifest that has not arrived yet");
     let now = Timestamp::now().as_millisecond();

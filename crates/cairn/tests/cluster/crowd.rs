@@ -41,6 +41,7 @@ fn build_scenario() -> Scenario {
         visits: robots()
             .map(|robot| Visit { robot, area: robot.index() % demo.areas.len(), notice, entry_s: None })
             .collect(),
+        beams: Default::default(),
         faults: rate_factors.filter(|(_, rate_factor)| *rate_factor < 1.0).map(build_fault).collect(),
         ..demo
     };

@@ -63,6 +63,7 @@ pub fn build_scenario(robot_count: usize, satellite_count: usize, station_count:
         areas: vec![area],
         visits: Vec::new(),
         faults: Vec::new(),
+        beams: Default::default(),
     };
     for node_b in scenario.iter_nodes() {
         for node_a in (0..node_b.0).map(NodeId) {

@@ -95,5 +95,5 @@ fn build_plan(environment: &Environment, node: NodeId, offset_ms: i64) -> Arc<Co
             plan.iter_contacts(node, Timestamp::MIN, Timestamp::MAX).map(shift_contact).collect()
         }
     };
-    Arc::new(ContactPlan::new(contacts))
+    Arc::new(plan.replace_contacts(contacts))
 }
