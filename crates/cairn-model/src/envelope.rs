@@ -122,17 +122,19 @@ impl Envelope {
         let metadata = &self.header.metadata;
         let kind = fleet.model.find_kind(&metadata.kind);
         let mut rasterizer = Rasterizer::for_single_footprint(fleet.model.resolution);
+        let (footprint, is_distinct) = (metadata.get_footprint(), fleet.model.is_distinct(kind));
         Item {
             alias: self.alias,
             id_prefix: self.id.to_prefix(),
             captured_at: metadata.captured_at,
             kind,
             is_correction: !metadata.supersedes.is_empty(),
-            patch_id: metadata.get_footprint().compute_patch_id(fleet.model.resolution),
             importance: metadata.importance() as f32,
             size_bytes: self.header.size_bytes,
             position: metadata.position,
-            cells: metadata.get_footprint().compute_item_cells(fleet.model.is_distinct(kind), &mut rasterizer),
+            cells: footprint.compute_item_cells(is_distinct, &mut rasterizer),
+            radius_m: footprint.radius_m as f32,
+            outline: footprint.to_scan_outline(is_distinct, &mut rasterizer),
         }
     }
 

@@ -4,6 +4,7 @@
 
 use std::hash::BuildHasher as _;
 use std::num::NonZeroU32;
+use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 use geo::{Area, BoundingRect, Haversine, Length, LineString, Polygon};
@@ -140,6 +141,13 @@ fn decode_path(bytes: &mut &[u8]) -> Result<Vec<Position>, FieldError> {
     Ok(vertices)
 }
 
+/// What the planner needs of a scan that is not a disc, beside its covered cells.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ScanOutline {
+    pub outline: Outline,
+    pub touched_cells: Coverage,
+}
+
 /// The ground that an observation describes. Callers bound `radius_m` by [`crate::grid::get_max_radius_m`].
 #[derive(Clone, Copy, Debug)]
 pub struct Footprint<'a> {
@@ -222,6 +230,12 @@ impl Footprint<'_> {
     /// where it covers, because there it makes older ones redundant.
     pub fn compute_item_cells(&self, is_distinct: bool, rasterizer: &mut Rasterizer) -> Coverage {
         if is_distinct { self.compute_touched_cells(rasterizer) } else { self.compute_covered_cells(rasterizer) }
+    }
+
+    /// Returns [`crate::item::Item::outline`]: `None` for a disc, and for a distinct observation, which nothing hides.
+    pub fn to_scan_outline(&self, is_distinct: bool, rasterizer: &mut Rasterizer) -> Option<Arc<ScanOutline>> {
+        let outline = self.outline.filter(|_| !is_distinct)?.clone();
+        Some(Arc::new(ScanOutline { outline, touched_cells: self.compute_touched_cells(rasterizer) }))
     }
 
     fn rasterize_shape(&self, shape: &Shape, rasterizer: &mut Rasterizer) -> Coverage {

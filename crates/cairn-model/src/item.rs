@@ -1,10 +1,11 @@
 //! What the state machine knows of one observation.
 
-use std::num::NonZeroU32;
 use std::ops::Range;
+use std::sync::Arc;
 
 use crate::Timestamp;
 use crate::alias::Alias;
+use crate::footprint::{Footprint, ScanOutline};
 use crate::grid::{Coverage, Position};
 use crate::value::KindId;
 
@@ -25,13 +26,28 @@ pub struct Item {
     pub kind: Option<KindId>,
     /// Its header names other observations in `supersedes`.
     pub is_correction: bool,
-    /// See [`crate::footprint::Footprint::compute_patch_id`]. Only the planner reads it, so a query's items have `None`.
-    pub patch_id: Option<NonZeroU32>,
     pub importance: f32,
     pub size_bytes: u32,
     pub position: Position,
     /// See [`crate::footprint::Footprint::compute_item_cells`].
     pub cells: Coverage,
+    /// See [`Footprint::radius_m`].
+    pub radius_m: f32,
+    /// See [`Footprint::to_scan_outline`]. Only the planner reads it, so a query's items have `None`.
+    pub outline: Option<Arc<ScanOutline>>,
+}
+
+impl Item {
+    /// Without `outline`, the result is the disc that contains the footprint.
+    pub fn get_footprint(&self) -> Footprint<'_> {
+        let outline = self.outline.as_ref().map(|scan| &scan.outline);
+        Footprint { position: self.position, radius_m: self.radius_m.into(), outline }
+    }
+
+    /// Returns [`Footprint::compute_touched_cells`].
+    pub fn get_touched_cells(&self) -> &Coverage {
+        self.outline.as_ref().map_or(&self.cells, |scan| &scan.touched_cells)
+    }
 }
 
 /// A range of payload bytes. It starts on a chunk boundary, and ends on one or at the end of the payload.

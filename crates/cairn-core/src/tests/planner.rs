@@ -36,7 +36,8 @@ pub fn create_scans(scans: &[(f64, f64, f32, u32)]) -> Vec<Arc<Item>> {
             alias,
             id_prefix: 0,
             is_correction: false,
-            patch_id: None,
+            radius_m: radius_m as f32,
+            outline: None,
             captured_at: START,
             kind: Some(KindId(0)),
             importance,
@@ -160,10 +161,12 @@ fn request_selects_the_best_scan_of_each_part_of_a_cell() {
     let mut items = create_scans(&scans);
     for (index, item) in (0..).zip(&mut items[1..=300]) {
         let position = create_position(f64::from(index % 3) * 30.0, 0.0);
-        let footprint = cairn_model::footprint::Footprint { position, radius_m: 15.0, outline: None };
-        Arc::make_mut(item).patch_id = footprint.compute_patch_id(config.fleet.model.resolution);
+        *item = Arc::new(Item { position, radius_m: 15.0, ..Item::clone(item) });
     }
-    let mut request = crate::planner::requests::RequestedPayloads::default();
+    for index in [0, 301] {
+        Arc::make_mut(&mut items[index]).radius_m = 100.0;
+    }
+    let mut request = RequestedPayloads::default();
     request.add_region(&items[0].cells.iter().collect(), cairn_model::value::KindSet::ALL);
     let held = [&items[0], &items[300]];
     request.set_holdings(&AliasSet::new(), &TileIndex::from_items(held, &config.fleet), &config.fleet);

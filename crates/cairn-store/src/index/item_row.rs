@@ -179,8 +179,8 @@ impl ItemRow {
             Some(cells) if outline.is_none() || !is_distinct => cells,
             _ => self.get_footprint(outline.as_ref(), model)?.compute_item_cells(is_distinct, rasterizer),
         };
-        let patch_id = self.get_footprint(outline.as_ref(), model)?.compute_patch_id(model.resolution);
-        Ok(Item { patch_id, ..self.build_item(model, cells) })
+        let outline = self.get_footprint(outline.as_ref(), model)?.to_scan_outline(is_distinct, rasterizer);
+        Ok(Item { outline, ..self.build_item(model, cells) })
     }
 
     /// Returns the item with at least those of its touched cells that are in the region of `clipper`.
@@ -211,11 +211,12 @@ impl ItemRow {
             captured_at: self.captured_at,
             kind: self.find_kind(model),
             is_correction: self.is_correction,
-            patch_id: None,
             importance: self.importance,
             size_bytes: self.size_bytes,
             position: self.position,
             cells,
+            radius_m: self.get_radius_m() as f32,
+            outline: None,
         }
     }
 

@@ -58,7 +58,7 @@ fn region_queries_agree_with_a_scan_for_every_radius() {
         actual.sort_by_key(|item| item.alias);
         let clip_item = |item: &Item| Item {
             cells: item.cells.iter().filter(|cell| region.contains(*cell)).collect(),
-            patch_id: None,
+            outline: None,
             ..item.clone()
         };
         assert!(!actual.is_empty() && actual.iter().map(clip_item).eq(expected.map(|item| clip_item(item))));

@@ -5,7 +5,6 @@
 use std::sync::{Arc, OnceLock};
 
 use cairn_model::alias::{Alias, AliasSet, StreamId};
-use cairn_model::footprint::Footprint;
 use cairn_model::grid::{Region, Resolution, Tile, compute_coverage};
 use cairn_model::item::Item;
 use parking_lot::RwLock;
@@ -50,8 +49,8 @@ impl Catalog {
             captured_at,
             kind: Some(row.kind),
             is_correction: false,
-            patch_id: Footprint { position: row.position, radius_m: row.radius_m.into(), outline: None }
-                .compute_patch_id(self.resolution),
+            radius_m: row.radius_m,
+            outline: None,
             importance: row.importance,
             size_bytes: row.size_bytes,
             position: row.position,

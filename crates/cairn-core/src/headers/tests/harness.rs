@@ -90,7 +90,8 @@ impl Capture {
         let position = get_position(self.get_item_site(manifest));
         Item {
             is_correction: false,
-            patch_id: None,
+            radius_m: 0.0,
+            outline: None,
             alias: self.entry.alias,
             id_prefix: 0,
             captured_at: self.entry.captured_at,

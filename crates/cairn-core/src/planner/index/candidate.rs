@@ -78,7 +78,8 @@ impl Candidate {
         let offsets = item.cells.list_offsets(tile);
         let inline_offsets = if offsets.len() <= INLINE_CELL_COUNT { &offsets[..] } else { &[] };
         let cells = inline_offsets.iter().rfold(0, |cells, offset| cells << OFFSET_BITS | u64::from(offset + 1));
-        let flags = if item.is_correction { IS_CORRECTION } else { 0 } | item.patch_id.map_or(0, |_| IS_PATCH);
+        let patch_id = item.get_footprint().compute_patch_id(scoring.model.resolution);
+        let flags = if item.is_correction { IS_CORRECTION } else { 0 } | patch_id.map_or(0, |_| IS_PATCH);
         let is_unconfirmed = scoring.retractions.is_unconfirmed(item.id_prefix, item.alias.stream);
         debug_assert!(item.alias.sequence < SEQUENCE_LIMIT, "alias {} exceeds {SEQUENCE_LIMIT}", item.alias);
         Self {
@@ -127,7 +128,11 @@ impl Candidate {
     /// Returns the kind's index and the `patch_id`, if it is a patch that a better one of the same ground makes redundant.
     pub fn get_patch_key(&self, fleet: &Fleet) -> Option<(usize, NonZeroU32)> {
         let is_patch = self.get_flagged_kind() & IS_PATCH != 0 && !self.is_distinct(fleet);
-        if is_patch { Some((self.kind_index(), self.item.patch_id?)) } else { None }
+        if is_patch {
+            Some((self.kind_index(), self.item.get_footprint().compute_patch_id(fleet.model.resolution)?))
+        } else {
+            None
+        }
     }
 
     pub fn spans_tiles(&self) -> bool {
