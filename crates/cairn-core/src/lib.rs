@@ -13,6 +13,7 @@
 //!
 //! `tests/structure.rs` fails on an import cycle. ARCHITECTURE.md follows one observation through the modules.
 
+pub mod beam;
 pub mod config;
 pub mod driver;
 pub mod inspection;

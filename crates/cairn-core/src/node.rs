@@ -13,9 +13,10 @@ use cairn_model::record::{Record, RecordKind};
 use cairn_model::storage::RestoredState;
 use prost::Message as _;
 
+use crate::beam::{BeamBacklog, BeamTransfer};
 use crate::config::NodeConfig;
 use crate::context::Context;
-use crate::dispatch::{clock, fleet, headers, links, offers, storage, supersession, views};
+use crate::dispatch::{beam, clock, fleet, headers, links, offers, storage, supersession, views};
 use crate::driver::{Action, BudgetStatus, Event, Intent, JobRunner, RequestError, RequestId, Transfer};
 use crate::durability::archive::{Archive, RestoredArchive};
 use crate::gossip::send_records;
@@ -45,7 +46,7 @@ const GRANT_TIMEOUT_MS: i64 = 3_600_000;
 ///
 /// 1. [`Self::new`], with what the store holds.
 /// 2. [`Self::handle_event`] for any number of events, each followed by [`Self::poll_membership_pages`], and
-///    [`Self::poll_transfers`] for each link that can take payloads.
+///    [`Self::poll_transfers`] for each link that can take payloads, or [`Self::poll_beam`] for those in a beam.
 /// 3. [`Self::poll_actions`], whose actions it performs in order. Their results return as events in step 2.
 ///
 /// The other methods only report. Equal calls with an equal [`NodeConfig::seed`] give equal actions.
@@ -219,6 +220,14 @@ impl Node {
     ) {
         clock::set_time(&mut self.services, now);
         links::poll_transfers(&mut self.services, &mut *self.role, peer, credit_bytes, unsent_bytes, transfers);
+    }
+
+    /// Appends the transfers that start next on a satellite's beam, which its links to all robots share. Returns whether
+    /// any of those links still has a granted transfer. The driver calls this after [`Action::TransfersReady`] for one of
+    /// them, and then at least twice per [`BeamBacklog::horizon_ms`] until the result is false.
+    pub fn poll_beam(&mut self, now: Timestamp, backlog: &BeamBacklog, transfers: &mut Vec<BeamTransfer>) -> bool {
+        clock::set_time(&mut self.services, now);
+        beam::poll_beam(&mut self.services, &mut *self.role, backlog, transfers)
     }
 
     /// Computes the cells of the areas that the next forecast will name, which would otherwise delay the start of a pass.

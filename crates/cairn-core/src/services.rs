@@ -25,6 +25,7 @@ use crate::entropy::Entropy;
 use crate::gossip::forward_record;
 use crate::headers::{HeaderExchange, HeaderSettings, PayloadSource};
 use crate::inventory::Inventory;
+use crate::link::beam::BeamScheduler;
 use crate::link::table::LinkTable;
 use crate::location::Location;
 use crate::persistence::{EntryKey, Persistence};
@@ -48,6 +49,7 @@ pub struct Services {
     pub superseded_pages: Vec<Record>,
     pub ledger: ReceiptLedger,
     pub links: LinkTable,
+    pub beam: BeamScheduler,
     pub deliveries: Deliveries,
     pub named_payloads: NamedPayloads,
     pub headers: HeaderExchange,
@@ -94,6 +96,7 @@ impl Services {
             superseded_pages: Vec::new(),
             ledger,
             links: LinkTable::default(),
+            beam: BeamScheduler::default(),
             deliveries: Deliveries::default(),
             named_payloads: NamedPayloads::default(),
             headers,

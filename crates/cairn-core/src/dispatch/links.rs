@@ -413,13 +413,16 @@ pub fn poll_transfers(
     };
     let first_index = transfers.len();
     link.scheduler_mut().poll_transfers(context.now, credit_bytes, unsent_bytes, is_needed, transfers);
-    for transfer in &transfers[first_index..] {
-        services.links[peer].await_acknowledgement(transfer.item.alias);
-        if services.links[peer].peer_role() == Role::Robot || services.links[peer].is_backbone() {
-            services.links[peer].scheduler_mut().record_polled_transfer(transfer);
-        }
-        services.counters.payload_bytes_sent += transfer.range.len() as u64;
-        role.handle_link_event(services, peer, LinkEvent::TransferPolled(transfer));
-        record_peer_copy(services, role, peer, transfer);
+    transfers[first_index..].iter().for_each(|transfer| record_departure(services, role, peer, transfer));
+}
+
+/// Notes that the driver has polled `transfer` for `peer`.
+pub fn record_departure(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeId, transfer: &Transfer) {
+    services.links[peer].await_acknowledgement(transfer.item.alias);
+    if services.links[peer].peer_role() == Role::Robot || services.links[peer].is_backbone() {
+        services.links[peer].scheduler_mut().record_polled_transfer(transfer);
     }
+    services.counters.payload_bytes_sent += transfer.range.len() as u64;
+    role.handle_link_event(services, peer, LinkEvent::TransferPolled(transfer));
+    record_peer_copy(services, role, peer, transfer);
 }

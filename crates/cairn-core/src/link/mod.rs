@@ -2,8 +2,10 @@
 //!
 //! A payload moves in three steps on every link: the sender *offers* it, the receiver's reply *grants* it space, and the
 //! driver polls and sends it. [`connection::Link`] joins the sending side ([`scheduler::LinkScheduler`]), the receiving
-//! side and the exchange of records. [`table::LinkTable`] holds all links.
+//! side and the exchange of records. [`table::LinkTable`] holds all links, and [`beam::BeamScheduler`] decides between
+//! those that share a carrier.
 
+pub mod beam;
 pub mod budget;
 pub mod candidate;
 pub mod connection;

@@ -503,6 +503,32 @@ impl SendQueue {
         Ok(held)
     }
 
+    /// Returns the priority of the granted transfer that may leave next, whether or not it is needed and fits.
+    pub fn get_sendable_priority(&self, now: Timestamp) -> Option<Priority> {
+        self.granted.peek().filter(|_| self.can_send(now)).map(|ranked| ranked.transfer.priority)
+    }
+
+    /// Gives up the highest grants until one fits in `remaining_bytes` and still `is_needed`. Returns its priority.
+    pub fn prune_grants(
+        &mut self,
+        now: Timestamp,
+        remaining_bytes: u64,
+        is_needed: impl Fn(&Transfer) -> bool,
+    ) -> Option<Priority> {
+        while self.can_send(now) {
+            let next = self.granted.peek()?;
+            let is_next_needed = is_needed(&next.transfer);
+            if is_next_needed && next.get_link_bytes() <= remaining_bytes {
+                return Some(next.transfer.priority);
+            }
+            let ranked = self.granted.pop()?;
+            self.full_window = None;
+            self.cancelled.insert(ranked.transfer.item.alias);
+            self.overflow.extend(is_next_needed.then_some(ranked));
+        }
+        None
+    }
+
     /// Returns the highest granted transfer that fits in `remaining_bytes` and that still `is_needed`.
     pub fn pop_granted(
         &mut self,
@@ -510,22 +536,23 @@ impl SendQueue {
         remaining_bytes: u64,
         is_needed: impl Fn(&Transfer) -> bool,
     ) -> Option<Transfer> {
-        while self.can_send(now) {
-            let ranked = self.granted.pop()?;
-            self.full_window = None;
-            let alias = ranked.transfer.item.alias;
-            if is_needed(&ranked.transfer) {
-                if ranked.get_link_bytes() <= remaining_bytes {
-                    if !ranked.transfer.is_whole() {
-                        self.started.insert(alias);
-                        self.last_started = Some(alias);
-                    }
-                    return Some(ranked.transfer);
-                }
-                self.overflow.push(ranked);
-            }
-            self.cancelled.insert(alias);
+        self.prune_grants(now, remaining_bytes, is_needed)?;
+        self.pop_prefix(u32::MAX)
+    }
+
+    /// Returns the highest granted transfer, or its first `max_bytes`, a multiple of the chunk size. The rest stays granted.
+    pub fn pop_prefix(&mut self, max_bytes: u32) -> Option<Transfer> {
+        let mut ranked = self.granted.pop()?;
+        self.full_window = None;
+        let range = ranked.transfer.range.clone();
+        if range.end - range.start > max_bytes {
+            self.granted.push(ranked.with_range(range.start + max_bytes..range.end));
+            ranked.transfer.range.end = range.start + max_bytes;
         }
-        None
+        if !ranked.transfer.is_whole() {
+            self.started.insert(ranked.transfer.item.alias);
+            self.last_started = Some(ranked.transfer.item.alias);
+        }
+        Some(ranked.transfer)
     }
 }

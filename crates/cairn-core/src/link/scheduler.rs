@@ -384,6 +384,36 @@ impl LinkScheduler {
         self.is_driver_waiting |= link_bytes == 0;
     }
 
+    /// Notes that a beam has found nothing to send on this link.
+    pub fn set_idle(&mut self) {
+        self.is_driver_waiting = true;
+    }
+
+    /// Returns the priority of the next transfer that fits in the pass behind `unsent_bytes`, and that still `is_needed`.
+    pub fn prune_grants(
+        &mut self,
+        now: Timestamp,
+        unsent_bytes: u64,
+        is_needed: impl Fn(&Transfer) -> bool,
+    ) -> Option<Priority> {
+        self.latest_used_at = self.latest_used_at.max(now);
+        let remaining_bytes = self.budget.get_remaining_bytes(now).saturating_sub(unsent_bytes);
+        let priority = self.queue.prune_grants(now, remaining_bytes, &is_needed);
+        if !self.has_sent_payload && !self.queue.has_grants() {
+            self.withdraw(now, |transfer| !is_needed(transfer));
+        }
+        priority
+    }
+
+    /// Returns up to `max_bytes` of the transfer that [`Self::prune_grants`] has found. The wait for a beam says nothing of
+    /// the link's own rate, so that is not measured.
+    pub fn start_on_beam(&mut self, now: Timestamp, unsent_bytes: u64, max_bytes: u32) -> Option<Transfer> {
+        let transfer = self.queue.pop_prefix(max_bytes)?;
+        self.has_sent_payload = true;
+        self.budget.record_poll(now, unsent_bytes, get_link_bytes(transfer.range.len() as u32), false);
+        Some(transfer)
+    }
+
     /// Sets this direction's share of a half-duplex link, and returns the action that tells the driver.
     pub fn set_air_time_share(&mut self, now: Timestamp, share: f64) -> Option<Action> {
         let share = share.clamp(MIN_AIR_TIME_SHARE, 1.0 - MIN_AIR_TIME_SHARE);

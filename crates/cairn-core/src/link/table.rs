@@ -69,6 +69,10 @@ impl LinkTable {
         self.0.iter().filter(move |slot| slot.peer_role == role).map(|slot| slot.peer)
     }
 
+    pub fn iter_role(&self, role: Role) -> impl Iterator<Item = &Link> {
+        self.0.iter().filter(move |slot| slot.peer_role == role).map(|slot| &*slot.link)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Link> {
         self.0.iter().map(|slot| &*slot.link)
     }

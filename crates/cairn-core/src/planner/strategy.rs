@@ -47,6 +47,11 @@ pub trait Strategy: Sync {
         false
     }
 
+    /// Returns whether a beam goes to the highest priority on any link. If not, the links get equal shares of it.
+    fn ranks_beam(&self) -> bool {
+        false
+    }
+
     /// Returns a score that depends on `item` alone.
     fn compute_standalone_score(&self, config: &NodeConfig, item: &Item, now: Timestamp) -> f32 {
         to_score(compute_own_value(config, item, now), item.size_bytes)
@@ -102,6 +107,10 @@ impl Strategy for Utility {
     }
 
     fn is_speculative(&self) -> bool {
+        true
+    }
+
+    fn ranks_beam(&self) -> bool {
         true
     }
 

@@ -1,0 +1,174 @@
+//! How a satellite shares one carrier, its *beam*, between the links to all robots below it. The daemon and the simulator
+//! both drive it in two steps:
+//!
+//! 1. [`crate::Node::poll_beam`] decides which transfers start, in place of `poll_transfers`. It starts the first payload
+//!    of each link at once, and of the others only as many as keep the beam busy, highest priority first.
+//! 2. At each tick, [`BeamDivider`] divides the beam's bytes between the links' lanes. It needs no [`crate::Node`].
+
+use cairn_model::fleet::NodeId;
+
+use crate::driver::Transfer;
+use crate::lanes::LaneBytes;
+
+#[cfg(test)]
+mod tests;
+
+/// A lane's share of one round, in wire bytes: one full packet.
+const QUANTUM_BYTES: f64 = 1500.0;
+/// What bulk messages get of the bytes that urgent ones leave, while payloads wait too.
+const BULK_SHARE: f64 = 0.5;
+
+/// The order in which started transfers get the beam's bytes, lowest first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Turn(pub u64);
+
+impl Turn {
+    /// That of each link's first payload. These share the beam equally, so that all of them begin soon (promise 4).
+    pub const FIRST: Self = Self(0);
+}
+
+/// The payload bytes that the driver has polled for one link, and not yet put on the wire.
+#[derive(Clone, Copy, Debug)]
+pub struct LinkBacklog {
+    pub peer: NodeId,
+    pub unsent_bytes: u64,
+    /// The wire bytes per node millisecond that the link can take, whatever the beam allows. Zero while it is stalled.
+    pub rate: f64,
+}
+
+/// The argument of [`crate::Node::poll_beam`].
+#[derive(Clone, Copy, Debug)]
+pub struct BeamBacklog<'a> {
+    /// The beam's wire bytes per node millisecond.
+    pub rate: f64,
+    /// How long the started transfers must keep the beam busy: at least two periods of polling and a read from disk.
+    pub horizon_ms: f64,
+    /// The links that have unsent payload bytes or are stalled, sorted by peer.
+    pub links: &'a [LinkBacklog],
+}
+
+/// A transfer that [`crate::Node::poll_beam`] has started. Each link sends its transfers in the order polled.
+#[derive(Clone, Debug)]
+pub struct BeamTransfer {
+    pub peer: NodeId,
+    pub transfer: Transfer,
+    pub turn: Turn,
+}
+
+/// What one link asks of a tick. All sizes are wire bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct BeamRequest {
+    pub peer: NodeId,
+    pub waiting: LaneBytes,
+    /// What the link's own rate and congestion window allow in this tick.
+    pub capacity_bytes: f64,
+    /// That of the link's oldest unsent transfer, if it has one.
+    pub turn: Turn,
+    /// The result of [`BeamDivider::divide_bytes`].
+    pub allowed: LaneBytes,
+}
+
+/// The bytes that are served in rounds, one packet per link.
+#[derive(Clone, Copy)]
+enum Tier {
+    Urgent,
+    Bulk,
+    FirstPayload,
+}
+
+impl BeamRequest {
+    fn get_free_bytes(&self) -> f64 {
+        self.capacity_bytes - self.allowed.sum_bytes()
+    }
+
+    /// Allows one more packet of `tier`, or the rest of it. Returns its size, which is zero if the link can send none.
+    fn allow_packet(&mut self, tier: Tier, leaves_payload_share: bool) -> f64 {
+        let max_bytes = self.get_free_bytes().min(QUANTUM_BYTES);
+        let (waiting_bytes, allowed_bytes) = match tier {
+            Tier::Urgent => (self.waiting.urgent, &mut self.allowed.urgent),
+            Tier::Bulk if leaves_payload_share => {
+                (self.waiting.divide_bytes(self.capacity_bytes).bulk, &mut self.allowed.bulk)
+            }
+            Tier::Bulk => (self.waiting.bulk, &mut self.allowed.bulk),
+            Tier::FirstPayload if self.turn == Turn::FIRST => (self.waiting.payload, &mut self.allowed.payload),
+            Tier::FirstPayload => return 0.0,
+        };
+        let previous_bytes = *allowed_bytes;
+        // The last packet of a lane makes `allowed` exactly equal to `waiting`.
+        *allowed_bytes = waiting_bytes.min(previous_bytes + max_bytes).max(previous_bytes);
+        *allowed_bytes - previous_bytes
+    }
+}
+
+/// Applies the rule of [`crate::lanes`] to a whole beam: urgent messages first, then half each for bulk messages and
+/// payloads. A tick carries few packets, so the rounds continue from one tick to the next.
+#[derive(Default)]
+pub struct BeamDivider {
+    /// By [`Tier`]: the link that was served last.
+    last_peers: [Option<NodeId>; 3],
+    /// What bulk messages have taken beyond their share, because lanes end a tick on a whole packet.
+    bulk_lead_bytes: f64,
+    /// The indexes of the requests with payloads. Kept to avoid an allocation per tick.
+    payload_order: Vec<usize>,
+}
+
+impl BeamDivider {
+    /// Sets `allowed` in each of `requests`, which are sorted by peer, and returns what is left of `beam_bytes`. The
+    /// result is negative if the last packet has exceeded them, and the driver subtracts that from the next tick.
+    pub fn divide_bytes(&mut self, beam_bytes: f64, requests: &mut [BeamRequest]) -> f64 {
+        requests.iter_mut().for_each(|request| request.allowed = LaneBytes::default());
+        let mut free_bytes = beam_bytes - self.serve_rounds(Tier::Urgent, beam_bytes, requests, false);
+        let bulk_share_bytes = (BULK_SHARE * free_bytes - self.bulk_lead_bytes).min(free_bytes);
+        let bulk_bytes = self.serve_rounds(Tier::Bulk, bulk_share_bytes, requests, true);
+        free_bytes -= bulk_bytes;
+        let first_bytes = self.serve_rounds(Tier::FirstPayload, free_bytes, requests, false);
+        let payload_bytes = first_bytes + self.serve_turns(free_bytes - first_bytes, requests);
+        free_bytes -= payload_bytes;
+        let lead_bytes = self.bulk_lead_bytes + bulk_bytes - BULK_SHARE * (bulk_bytes + payload_bytes);
+        self.bulk_lead_bytes = lead_bytes.clamp(-QUANTUM_BYTES, QUANTUM_BYTES);
+        free_bytes - self.serve_rounds(Tier::Bulk, free_bytes, requests, false)
+    }
+
+    /// Returns the bytes that it has allowed.
+    fn serve_rounds(
+        &mut self,
+        tier: Tier,
+        budget_bytes: f64,
+        requests: &mut [BeamRequest],
+        leaves_payload_share: bool,
+    ) -> f64 {
+        let last_peer = &mut self.last_peers[tier as usize];
+        let mut index = requests.partition_point(|request| Some(request.peer) <= *last_peer);
+        let (mut used_bytes, mut unserved_count) = (0.0, 0);
+        while used_bytes < budget_bytes && unserved_count < requests.len() {
+            if index == requests.len() {
+                index = 0;
+            }
+            let packet_bytes = requests[index].allow_packet(tier, leaves_payload_share);
+            unserved_count += 1;
+            if packet_bytes > 0.0 {
+                (*last_peer, unserved_count) = (Some(requests[index].peer), 0);
+                used_bytes += packet_bytes;
+            }
+            index += 1;
+        }
+        used_bytes
+    }
+
+    /// Gives each transfer all that its link can take, in the order of their turns. Returns the bytes that it has allowed.
+    fn serve_turns(&mut self, budget_bytes: f64, requests: &mut [BeamRequest]) -> f64 {
+        let has_payload =
+            |index: &usize| requests[*index].waiting.payload > 0.0 && requests[*index].turn != Turn::FIRST;
+        self.payload_order.clear();
+        self.payload_order.extend((0..requests.len()).filter(has_payload));
+        self.payload_order.sort_unstable_by_key(|index| (requests[*index].turn, *index));
+        let mut used_bytes = 0.0;
+        for &index in &self.payload_order {
+            let request = &mut requests[index];
+            let packet_bytes = ((budget_bytes - used_bytes) / QUANTUM_BYTES).ceil() * QUANTUM_BYTES;
+            request.allowed.payload = request.waiting.payload.min(request.get_free_bytes()).min(packet_bytes).max(0.0);
+            used_bytes += request.allowed.payload;
+        }
+        used_bytes
+    }
+}
