@@ -7,7 +7,8 @@ use axum::http::header;
 use axum::routing::get;
 use axum::{Json, Router};
 use cairn_model::clock::CLOCK_TOLERANCE_MS;
-use cairn_model::fleet::Area;
+use cairn_model::fleet::{Area, Role};
+use cairn_model::plan::Contact;
 use cairn_model::query_area::QueryArea;
 use cairn_store::Store;
 use geo::CoordsIter;
@@ -76,6 +77,8 @@ pub struct Schedule {
     end_at: Timestamp,
     /// The contacts that overlap the period, by start time.
     contacts: Vec<ScheduledContact>,
+    /// Each node's first contact after the period with an unrevoked node of another role, by start time.
+    later_passes: Vec<ScheduledContact>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -93,12 +96,28 @@ pub async fn get_schedule(api: Api) -> Json<Schedule> {
     let (snapshot, now) = (api.node.get_snapshot(), api.node.now());
     let (start_at, end_at) = (now - snapshot.fleet.cycle_ms / 2, now + snapshot.fleet.cycle_ms * 3 / 2);
     let contacts = snapshot.plan.contacts().iter().take_while(|contact| contact.start_at < end_at);
-    let contacts = contacts.filter(|contact| contact.end_at > start_at).map(|contact| ScheduledContact {
-        nodes: [contact.node_a, contact.node_b].map(|node| get_node_name(&snapshot.fleet, node)),
+    let fleet = &snapshot.fleet;
+    let find_later_pass = |node| {
+        let role = fleet.get_role(node)?;
+        snapshot.plan.iter_contacts(node, end_at, i64::MAX).find(|contact| {
+            contact.start_at >= end_at && fleet.get_role(contact.get_peer(node)).is_some_and(|other| other != role)
+        })
+    };
+    let nodes = [Role::Robot, Role::Satellite, Role::Station].into_iter().flat_map(|role| fleet.iter_role(role));
+    let mut later_passes: Vec<_> = nodes.filter_map(find_later_pass).collect();
+    later_passes.sort_by_key(|contact| (contact.start_at, contact.node_a, contact.node_b));
+    later_passes.dedup();
+    let convert_contact = |contact: &Contact| ScheduledContact {
+        nodes: [contact.node_a, contact.node_b].map(|node| get_node_name(fleet, node)),
         start_at: convert_time(contact.start_at),
         end_at: convert_time(contact.end_at),
-    });
-    Json(Schedule { start_at: convert_time(start_at), end_at: convert_time(end_at), contacts: contacts.collect() })
+    };
+    Json(Schedule {
+        start_at: convert_time(start_at),
+        end_at: convert_time(end_at),
+        contacts: contacts.filter(|contact| contact.end_at > start_at).map(convert_contact).collect(),
+        later_passes: later_passes.into_iter().map(convert_contact).collect(),
+    })
 }
 
 #[derive(Serialize, ToSchema)]

@@ -2,6 +2,7 @@
 
 mod answer_cursor;
 mod archive;
+mod area_coverage;
 mod area_filter;
 mod auth;
 mod body;
@@ -105,6 +106,7 @@ fn collect_routes() -> OpenApiRouter<Arc<Context>> {
         .routes(routes!(packs::declare_archive_lost))
         .routes(routes!(dashboard::get_schedule))
         .routes(routes!(dashboard::get_coverage))
+        .routes(routes!(area_coverage::list_area_coverage))
         .routes(routes!(stac::catalog::get_catalog))
         .route("/stac/", axum::routing::get(stac::catalog::get_catalog))
         .routes(routes!(stac::catalog::get_conformance))

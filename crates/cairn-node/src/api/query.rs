@@ -4,19 +4,21 @@ use axum::Extension;
 use axum::response::Response;
 use cairn_client::{Answer, GeoJsonType, QueryRequest};
 use cairn_model::Timestamp;
+use cairn_model::query_area::QueryArea;
 use cairn_model::ranking::Query;
 
 use super::answer_cursor::{AnswerCursor, hash_query};
 use super::archive::CatchUpCheck;
 use super::connections::Connection;
 use super::convert::convert_time;
-use super::coverage::build_coverage;
+use super::coverage::{AnswerCoverage, build_coverage};
 use super::extract::JsonBody;
 use super::features::stream_features;
-use super::matches::{MAX_FEATURE_COUNT, find_matches};
+use super::matches::{MAX_FEATURE_COUNT, Matches, find_matches};
 use super::problem::ApiResult;
 use super::target::{Target, convert_selection, parse_kinds};
 use super::{Api, Context};
+use crate::handle::{NodeHandle, Snapshot};
 
 /// List the node's observations of an area or a route, most useful first
 ///
@@ -34,6 +36,30 @@ pub async fn query_area(
     api.query_threads.run_operation(move || compute_answer(&context, &request)).await
 }
 
+pub struct Evaluation {
+    pub matches: Matches,
+    pub coverage: AnswerCoverage,
+    pub is_catching_up: bool,
+}
+
+pub fn evaluate_query(
+    node: &NodeHandle,
+    snapshot: &Snapshot,
+    area: &QueryArea,
+    query: &Query,
+    now: Timestamp,
+) -> ApiResult<Evaluation> {
+    let fleet = &snapshot.fleet;
+    let check = CatchUpCheck::start(node);
+    let (matches, amounts) = find_matches(node, fleet, area, query, now)?;
+    let is_catching_up = snapshot.is_catching_up || check.is_read_partial(node);
+    // A gap may have begun or ended during the scan.
+    let gaps = [&snapshot.header_gaps[..], &node.get_snapshot().header_gaps].concat();
+    let station_claim = snapshot.claim_bounds.as_ref().filter(|_| !is_catching_up).map(|bounds| (bounds, &gaps[..]));
+    let coverage = build_coverage(node.id(), fleet, station_claim, area, query.since, &matches, &amounts);
+    Ok(Evaluation { matches, coverage, is_catching_up })
+}
+
 fn compute_answer(context: &Context, request: &QueryRequest) -> ApiResult<Response> {
     let node = &context.node;
     let (snapshot, now) = (node.get_snapshot(), node.now());
@@ -47,13 +73,7 @@ fn compute_answer(context: &Context, request: &QueryRequest) -> ApiResult<Respon
     };
     let target = Target::parse(fleet, request.area.as_deref(), request.geometry.as_ref(), request.route.as_ref())?;
     let area = target.to_query_area(fleet);
-    let check = CatchUpCheck::start(node);
-    let (matches, amounts) = find_matches(node, fleet, &area, &query, now)?;
-    let is_catching_up = snapshot.is_catching_up || check.is_read_partial(node);
-    // A gap may have begun or ended during the scan.
-    let gaps = [&snapshot.header_gaps[..], &node.get_snapshot().header_gaps].concat();
-    let station_claim = snapshot.claim_bounds.as_ref().filter(|_| !is_catching_up).map(|bounds| (bounds, &gaps[..]));
-    let coverage = build_coverage(node.id(), fleet, station_claim, &area, query.since, &matches, &amounts);
+    let Evaluation { matches, coverage, is_catching_up } = evaluate_query(node, &snapshot, &area, &query, now)?;
 
     let mut contact_starts =
         snapshot.plan.iter_contacts(node.id(), now, Timestamp::MAX).map(|contact| contact.start_at);
