@@ -26,10 +26,9 @@ fn compute_volume_bytes(input: &Input<'_>, contact: &ContactRow, period: Range<f
         (bounds_s[1] - bounds_s[0]) * factors.product::<f64>()
     };
     let share = if contact.is_half_duplex { 0.5 } else { 1.0 } * (1.0 - f64::from(contact.loss));
-    bounds_s.windows(2).map(compute_air_time_s).sum::<f64>()
-        * share
-        * contact.rate_ab_bps.min(contact.rate_ba_bps) as f64
-        / 8.0
+    let [rate_ab_bps, rate_ba_bps] =
+        [contact.node_a, contact.node_b].map(|sender| input.availability.get_assured_rate_bps(contact, sender));
+    bounds_s.windows(2).map(compute_air_time_s).sum::<f64>() * share * rate_ab_bps.min(rate_ba_bps) as f64 / 8.0
 }
 
 pub(super) fn can_carry_handshake(input: &Input<'_>, contact: &ContactRow, ready_s: f64) -> bool {

@@ -4,6 +4,7 @@ use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::ByteRange;
 use rayon::prelude::*;
 
+use super::beams::audit_beams;
 use super::header_trace::audit_headers;
 use super::{Input, Verdict};
 use crate::run::downloads::sum_daily_downloads;
@@ -40,6 +41,7 @@ pub(super) fn validate_run(input: &Input<'_>) -> Verdict {
             format!("{}: {bytes} bytes on day {day}, download_bytes_per_day {budget_bytes}", scenario.get_name(robot))
         });
     }
+    audit_beams(input, &mut verdict);
     match &run.transfers {
         Some(transfers) => {
             audit_transfers(input, &mut verdict, transfers);

@@ -2,7 +2,7 @@
 
 use super::capacity::can_carry_handshake;
 use super::{Input, Verdict};
-use crate::run::LinkRow;
+use crate::run::{LinkRow, Overtaking};
 
 pub const FIRST_PAYLOAD_LIMIT_S: f64 = 20.0;
 /// An item may be overtaken while its offer and grant are under way: for this many round trips, which allows for
@@ -37,19 +37,24 @@ fn check_first_payload(input: &Input<'_>, verdict: &mut Verdict, link: &LinkRow)
 }
 
 fn check_send_order(input: &Input<'_>, verdict: &mut Verdict, link: &LinkRow) {
-    let Some(overtaking) = link.overtaking else { return };
+    if link.overtaking.or(link.beam_overtaking).is_none() {
+        return;
+    }
     let contact = &input.scenario.contacts[link.contact as usize];
     let periods = input.availability.list_working_periods(contact).into_iter();
     let rate_factor = periods.map(|period| input.availability.get_rate_factor(contact, period)).fold(1.0, f64::min);
-    let transmission_s = [contact.rate_ab_bps, contact.rate_ba_bps]
+    let transmission_s = [contact.node_a, contact.node_b]
+        .map(|sender| input.availability.get_assured_rate_bps(contact, sender))
         .map(|rate_bps| 8.0 * CONTROL_QUEUE_BYTES / (rate_bps as f64 * rate_factor * input.run.settings.payload_scale));
     let round_trip_s = 2.0 * f64::from(contact.delay_ms) / 1000.0;
     let limit_s = ROUND_TRIP_COUNT * round_trip_s + 2.0 * input.tolerance_s + transmission_s.iter().sum::<f64>();
-    verdict.reject_if(overtaking.duration_s > limit_s, "sent out of order", || {
-        let (index, duration_s) = (overtaking.observation, overtaking.duration_s);
-        format!(
-            "{}: observation {index} overtaken for {duration_s} s, limit {limit_s:.3} s",
-            input.describe_link(link.contact, link.sender)
-        )
-    });
+    for (rule, overtaking) in
+        [("sent out of order", link.overtaking), ("sent out of order on the beam", link.beam_overtaking)]
+    {
+        let Some(Overtaking { observation, duration_s }) = overtaking else { continue };
+        verdict.reject_if(duration_s > limit_s, rule, || {
+            let link = input.describe_link(link.contact, link.sender);
+            format!("{link}: observation {observation} overtaken for {duration_s} s, limit {limit_s:.3} s")
+        });
+    }
 }

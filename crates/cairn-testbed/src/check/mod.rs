@@ -1,5 +1,6 @@
 //! One validator per promise, and one for the consistency of a run's files. `docs/checker.md` states their rules.
 
+mod beams;
 mod capacity;
 mod consistency;
 mod deadline;

@@ -38,9 +38,12 @@ pub(super) enum HostRecord {
         identity: ShareIdentity,
         disk_id: u64,
     },
-    /// `wire_bytes` holds a contact, a sender and the bytes since the last heartbeat. `fidelity` is the launcher's total.
+    /// `wire_bytes` holds a contact, a sender and the bytes since the last heartbeat, and `beam_bytes` a satellite, the index
+    /// of a period and the same. `fidelity` is the launcher's total.
     Heartbeat {
         wire_bytes: Vec<(u32, NodeId, u64)>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        beam_bytes: Vec<(NodeId, u32, u64)>,
         fidelity: Fidelity,
     },
     Node(NodeId, NodeRecord),

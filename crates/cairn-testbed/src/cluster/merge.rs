@@ -15,7 +15,7 @@ use super::host_log::{HostLogLine, HostRecord, NodeRecord, ShareIdentity, get_ev
 use super::replay::build_history;
 use super::{Catalog, ClusterOptions, ClusterOutcome};
 use crate::emulator::{Fidelity, ScenarioClock, get_host_index};
-use crate::run::{Answer, Mismatch, PutStatus, Report, RunSettings};
+use crate::run::{Answer, BEAM_PERIOD_S, Mismatch, PutStatus, Report, RunSettings};
 use crate::scenario::{Fault, FaultKind, Scenario};
 
 /// All that was logged by and about one node.
@@ -46,6 +46,7 @@ pub(super) struct FleetLog {
     /// By node index.
     nodes: Vec<NodeLog>,
     wire_bytes: Vec<(u32, NodeId, u64)>,
+    beam_bytes: Vec<(NodeId, u32, u64)>,
     fidelity: Fidelity,
     request_failures: Vec<String>,
     client_lag_max_ms: f64,
@@ -58,7 +59,17 @@ impl FleetLog {
     pub fn new(scenario: &Scenario, clock: ScenarioClock) -> Self {
         let nodes = scenario.nodes.iter().map(|_| NodeLog::default()).collect();
         let (wire_bytes, fidelity, request_failures, client_lag_max_ms, host_restart_count, wipes) = Default::default();
-        Self { clock, nodes, wire_bytes, fidelity, request_failures, client_lag_max_ms, host_restart_count, wipes }
+        Self {
+            clock,
+            nodes,
+            wire_bytes,
+            beam_bytes: Vec::new(),
+            fidelity,
+            request_failures,
+            client_lag_max_ms,
+            host_restart_count,
+            wipes,
+        }
     }
 
     /// Adds the logs in `directory`, which are those of the host of `nodes`.
@@ -86,7 +97,8 @@ impl FleetLog {
                     let is_wiped = last_disk_id.replace(disk_id).is_some_and(|last| last != disk_id);
                     self.add_outage(nodes, last_line_s..time_s, is_wiped);
                 }
-                HostRecord::Heartbeat { wire_bytes, fidelity } => {
+                HostRecord::Heartbeat { wire_bytes, beam_bytes, fidelity } => {
+                    self.beam_bytes.extend(beam_bytes);
                     self.wire_bytes.extend(wire_bytes);
                     last_fidelity = fidelity;
                 }
@@ -162,6 +174,9 @@ impl FleetLog {
         drop(self.nodes);
         for (contact, sender, wire_bytes) in self.wire_bytes {
             history.get_recorder(sender).record_wire_bytes(contact, sender, wire_bytes);
+        }
+        for (satellite, period, wire_bytes) in self.beam_bytes {
+            history.get_recorder(satellite).record_beam_bytes(f64::from(period) * BEAM_PERIOD_S, wire_bytes as f64);
         }
         let run = history.finish(scenario);
         let mut report = Report::compute(scenario, &run);

@@ -170,7 +170,9 @@ impl Cluster {
             StateDirectory::open(&options.state_location, estimate_disk_bytes(&scenario, &settings, &hosts))?;
         let catalog = Catalog::compute(&scenario, &settings)?;
         let plan = scenario.to_contact_plan();
-        let emulator = Emulator::bind_host(hosts, node_count, plan.contacts(), options.payload_scale, options.seed)?;
+        let find_beam = |sender, receiver| scenario.find_beam(sender, receiver);
+        let emulator =
+            Emulator::bind_host(hosts, node_count, plan.contacts(), find_beam, options.payload_scale, options.seed)?;
         let spawner = Arc::new(Spawner::new()?);
         let (bundles_directory, log) = match &options.host {
             Some(host) => {

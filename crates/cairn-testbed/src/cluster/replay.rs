@@ -108,7 +108,8 @@ impl<'a> FleetIndex<'a> {
             (self.find_contact(sender, peer, time_s)?, self.catalog.find_by_prefix(id_prefix)?);
         let to_seconds = |time| convert_node_time(time, line.node_time, time_s);
         let (ranked_s, eligible_s) = (to_seconds(ranked_at), eligible_at.map(to_seconds));
-        let departure = Departure { contact, observation, time_s, priority, ranked_s, eligible_s };
+        let departure =
+            Departure { contact, observation, time_s, priority, ranked_s, eligible_s, size_bytes: range.len() as u32 };
         Some((peer, SentTransfer { sender, range: range.clone(), departure }))
     }
 }
@@ -245,7 +246,18 @@ impl<'a> NodeReplay<'a> {
         let row = &self.index.scenario.contacts[contact as usize];
         let [start_s, end_s] = period_s.map(|time_s| time_s.clamp(row.start_s, row.end_s));
         let range = transfer.range.clone();
-        Arrival { contact, sender, observation, start_s, end_s, range, duplicate_bytes: 0, class, score }
+        Arrival {
+            contact,
+            sender,
+            observation,
+            start_s,
+            end_s,
+            range,
+            duplicate_bytes: 0,
+            class,
+            score,
+            transmission: None,
+        }
     }
 
     fn record_reception(&mut self, time_s: f64, arrival: Arrival, is_complete: bool) {

@@ -135,7 +135,8 @@ impl Cluster {
             (contact as u32, sender, traffic.wire_bytes - std::mem::replace(logged_bytes, traffic.wire_bytes))
         });
         let wire_bytes = increases.filter(|increase| increase.2 > 0).collect();
-        self.log.append(HostRecord::Heartbeat { wire_bytes, fidelity: self.emulator.measure_fidelity()? });
+        let beam_bytes = self.emulator.take_beam_usage();
+        self.log.append(HostRecord::Heartbeat { wire_bytes, beam_bytes, fidelity: self.emulator.measure_fidelity()? });
         self.log.check_writes()
     }
 

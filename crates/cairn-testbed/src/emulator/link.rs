@@ -2,25 +2,21 @@
 //!
 //! Times are real seconds from the clock's anchor.
 
-use std::collections::VecDeque;
+use std::sync::Arc;
 
 use cairn_model::fleet::NodeId;
 use cairn_model::plan::Contact;
+use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::ScenarioClock;
+use super::beam::BeamChannel;
+use super::queue::{Queue, Rate};
 
 /// The IPv4 and UDP headers, which count against a link's rate and MTU.
 pub const HEADER_BYTES: usize = 28;
 pub const MTU_BYTES: usize = 1500;
-
-/// The queue holds this much scenario time at the published rate. `payload_scale` does not shrink it, because it
-/// does not shrink packets.
-const QUEUE_S: f64 = 0.1;
-/// The floor of the queue in real time: a sender cannot pace more finely than its scheduler allows.
-const MIN_QUEUE_REAL_S: f64 = 0.05;
-const MIN_QUEUE_BYTES: f64 = 8.0 * MTU_BYTES as f64;
 
 /// How one direction of a link departs from its published contacts.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -49,7 +45,7 @@ pub struct Traffic {
     /// Bytes that took air time, headers and lost packets included. Not divided by `payload_scale`.
     pub wire_bytes: u64,
     pub lost_packet_count: u64,
-    /// Packets that found the queue full.
+    /// Packets that found the queue full or, on a beam, exceeded the volume of their contact.
     pub overflow_packet_count: u64,
     /// Packets above the MTU.
     pub oversized_packet_count: u64,
@@ -58,11 +54,7 @@ pub struct Traffic {
 struct Direction {
     link_override: LinkOverride,
     generator: ChaCha8Rng,
-    /// The time at which each queued packet has left, and its wire bytes.
-    queue: VecDeque<(f64, usize)>,
-    queued_bytes: usize,
-    /// The end of the last queued packet's air time.
-    busy_until_s: f64,
+    queue: Queue,
 }
 
 struct ScheduledContact {
@@ -77,7 +69,9 @@ pub(super) struct Link {
     directions: [Direction; 2],
     payload_scale: f64,
     /// Any of the contacts is half duplex.
-    pub is_air_time_shared: bool,
+    is_air_time_shared: bool,
+    /// The satellite and its beam, if the pair is a robot and such a satellite.
+    pub beam: Option<(NodeId, Arc<Mutex<BeamChannel>>)>,
 }
 
 fn get_direction_index(sender: NodeId, receiver: NodeId) -> usize {
@@ -92,11 +86,26 @@ impl Link {
             let mut generator = ChaCha8Rng::seed_from_u64(seed);
             generator.set_stream(2 * contacts[0].0 as u64 + direction_index);
             let (link_override, queue) = Default::default();
-            Direction { link_override, generator, queue, queued_bytes: 0, busy_until_s: f64::MIN }
+            Direction { link_override, generator, queue }
         });
         let schedule = |(index, contact)| ScheduledContact { index, contact, traffic: Default::default() };
         let is_air_time_shared = contacts.iter().any(|(_, contact)| contact.is_half_duplex);
-        Self { contacts: contacts.into_iter().map(schedule).collect(), directions, payload_scale, is_air_time_shared }
+        Self {
+            contacts: contacts.into_iter().map(schedule).collect(),
+            directions,
+            payload_scale,
+            is_air_time_shared,
+            beam: None,
+        }
+    }
+
+    /// Returns the node whose host applies this model to a packet. One host does so for all that share a channel.
+    pub fn get_shaping_node(&self, sender: NodeId, receiver: NodeId) -> NodeId {
+        match &self.beam {
+            _ if !self.is_air_time_shared => sender,
+            Some((satellite, _)) => *satellite,
+            None => sender.min(receiver),
+        }
     }
 
     pub fn get_override_mut(&mut self, sender: NodeId, receiver: NodeId) -> &mut LinkOverride {
@@ -122,12 +131,16 @@ impl Link {
         let started_count = self.contacts.partition_point(|entry| clock.to_offset_s(entry.contact.start_at) <= now_s);
         let ScheduledContact { contact, traffic, .. } = &mut self.contacts[started_count.checked_sub(1)?];
         let direction_index = get_direction_index(sender, contact.get_peer(sender));
-        let reverse_busy_until_s = self.directions[1 - direction_index].busy_until_s;
+        let reverse_busy_until_s = self.directions[1 - direction_index].queue.busy_until_s;
         let (direction, traffic) = (&mut self.directions[direction_index], &mut traffic[direction_index]);
         let wire_bytes = datagram_bytes + HEADER_BYTES;
         let close_s = clock.to_offset_s(contact.end_at);
-        let bytes_per_s = contact.get_rate_bps(sender) as f64 / 8.0 * direction.link_override.rate_factor;
-        if now_s >= close_s || bytes_per_s <= 0.0 {
+        let (published_bytes_per_s, rate_factor) =
+            (contact.get_rate_bps(sender) as f64 / 8.0, direction.link_override.rate_factor);
+        let rate =
+            Rate { bytes_per_s: published_bytes_per_s * rate_factor, real_factor: clock.speed * self.payload_scale };
+        let beam = self.beam.as_ref().filter(|(satellite, _)| *satellite == sender).map(|(_, beam)| beam);
+        if now_s >= close_s || (rate.bytes_per_s <= 0.0 && beam.is_none()) {
             return None;
         }
         if wire_bytes > direction.link_override.mtu_bytes {
@@ -135,24 +148,33 @@ impl Link {
             return None;
         }
 
-        while let Some((_, sent_bytes)) = direction.queue.pop_front_if(|(sent_s, _)| *sent_s <= now_s) {
-            direction.queued_bytes -= sent_bytes;
+        let mut sent_s = now_s;
+        if let Some(beam) = beam {
+            sent_s = beam.lock().transmit_packet(clock, now_s, close_s, wire_bytes)?;
+            if rate.bytes_per_s <= 0.0 {
+                return None;
+            }
+            let duration_s = contact.end_at.saturating_sub(contact.start_at) as f64 / 1e3;
+            let volume_bytes = published_bytes_per_s * rate_factor.max(1.0) * duration_s * self.payload_scale;
+            if (traffic.wire_bytes + wire_bytes as u64) as f64 > volume_bytes {
+                traffic.overflow_packet_count += 1;
+                return None;
+            }
         }
-        let real_bytes_per_s = bytes_per_s * clock.speed * self.payload_scale;
-        let queue_limit_bytes = (bytes_per_s * QUEUE_S).max(real_bytes_per_s * MIN_QUEUE_REAL_S).max(MIN_QUEUE_BYTES);
-        if (direction.queued_bytes + wire_bytes) as f64 > queue_limit_bytes {
-            traffic.overflow_packet_count += 1;
-            return None;
+        // A robot receives at the rate of the whole beam, unless its link is slow or also carries its uploads.
+        if beam.is_none() || rate_factor < 1.0 || contact.is_half_duplex {
+            if !direction.queue.has_room(sent_s, wire_bytes, rate) {
+                traffic.overflow_packet_count += 1;
+                return None;
+            }
+            let idle_s =
+                direction.queue.busy_until_s.max(if contact.is_half_duplex { reverse_busy_until_s } else { sent_s });
+            sent_s = sent_s.max(idle_s) + rate.get_air_time_s(wire_bytes);
+            if sent_s >= close_s {
+                return None;
+            }
+            direction.queue.push_packet(sent_s, wire_bytes);
         }
-
-        let idle_s = direction.busy_until_s.max(if contact.is_half_duplex { reverse_busy_until_s } else { now_s });
-        let sent_s = now_s.max(idle_s) + wire_bytes as f64 / real_bytes_per_s;
-        if sent_s >= close_s {
-            return None;
-        }
-        direction.busy_until_s = sent_s;
-        direction.queue.push_back((sent_s, wire_bytes));
-        direction.queued_bytes += wire_bytes;
         traffic.wire_bytes += wire_bytes as u64;
 
         let loss = direction.link_override.loss.unwrap_or(f64::from(contact.loss));
@@ -263,6 +285,41 @@ mod tests {
         assert!((900..1100).contains(&list_lost_packets(1).len()));
         assert_eq!(list_lost_packets(1), list_lost_packets(1));
         assert_ne!(list_lost_packets(1), list_lost_packets(2));
+    }
+
+    /// Returns two links of `A` on one beam of 16 Mbit/s, where a packet takes 0.5 ms.
+    fn create_beam_links(contact: Contact) -> ([Fixture; 2], Arc<Mutex<BeamChannel>>) {
+        let beam = cairn_model::plan::Beam { down_bps: 16_000_000, is_multicast: false };
+        let channel = Arc::new(Mutex::new(BeamChannel::new(beam, 1.0)));
+        let mut links = [B, NodeId(2)].map(|node_b| Fixture::new(&[Contact { node_b, ..contact }], 1.0, 1.0, 0));
+        links.iter_mut().for_each(|link| link.0.beam = Some((A, channel.clone())));
+        (links, channel)
+    }
+
+    #[test]
+    fn links_share_the_rate_and_the_queue_of_a_beam_but_not_their_uplinks() {
+        let ([mut first, mut second], channel) = create_beam_links(CONTACT);
+        let arrivals = [first.send_packet(0.0, A), second.send_packet(0.0, A), first.send_packet(0.0, A)];
+        assert_eq!(arrivals, [10_500, 11_000, 11_500].map(Some));
+        assert_eq!([first.send_packet(0.0, B), second.send_packet(0.0, NodeId(2))], [Some(12_000); 2]);
+        assert_eq!([first.count_burst_arrivals(59.9502), second.count_burst_arrivals(59.9502)], [200, 0]);
+        assert_eq!(Vec::from_iter(channel.lock().period_bytes.clone()), [(0, 102_000), (1, 101_000)]);
+    }
+
+    #[test]
+    fn contact_on_a_beam_bounds_the_volume_of_its_pass() {
+        let ([mut link, _], _) = create_beam_links(Contact { end_at: 1000, ..CONTACT });
+        let counts = [0.0, 0.15, 0.3, 0.45, 0.6, 0.75].map(|now_s| link.count_burst_arrivals(now_s));
+        assert_eq!(counts, [200, 200, 200, 200, 200, 0]);
+    }
+
+    #[test]
+    fn slow_and_failed_links_cost_the_beam() {
+        let ([mut slow, mut failed], channel) = create_beam_links(CONTACT);
+        slow.0.get_override_mut(A, B).rate_factor = 0.1;
+        failed.0.get_override_mut(A, NodeId(2)).rate_factor = 0.0;
+        assert_eq!([failed.send_packet(0.0, A), slow.send_packet(0.0, A)], [None, Some(21_000)]);
+        assert_eq!((channel.lock().traffic.wire_bytes, failed.list_wire_bytes()[0].2), (2000, 0));
     }
 
     #[test]

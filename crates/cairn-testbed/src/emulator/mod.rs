@@ -7,15 +7,18 @@
 //! On several hosts, each has an emulator, and a datagram for another host's node goes through that host's emulator.
 //! The sender's host applies the link model, except that one host does so for both directions of a half-duplex link.
 
+mod beam;
 mod clock;
 mod fidelity;
 mod link;
 mod port;
+mod queue;
 mod relay;
 #[cfg(test)]
 mod tests;
 mod tunnel;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -23,10 +26,11 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::{self, JoinHandle};
 
 use cairn_model::fleet::NodeId;
-use cairn_model::plan::Contact;
+use cairn_model::plan::{Beam, Contact};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use rustc_hash::FxHashMap;
 
+use beam::BeamChannel;
 pub use clock::ScenarioClock;
 pub use fidelity::{Fidelity, MAX_LAG_MS, MAX_LATE_SHARE, MAX_UNPLANNED_DROP_SHARE};
 use link::Link;
@@ -43,6 +47,8 @@ struct Shared {
     hosts: HostList,
     senders: FxHashMap<SocketAddr, NodeId>,
     links: FxHashMap<(NodeId, NodeId), Mutex<Link>>,
+    /// By satellite. A thread that locks both a link and a beam locks the link first.
+    beams: BTreeMap<NodeId, Arc<Mutex<BeamChannel>>>,
     clock: OnceLock<ScenarioClock>,
     fidelity: Mutex<Fidelity>,
     is_stopping: AtomicBool,
@@ -72,14 +78,15 @@ impl Emulator {
     /// Binds one socket per node. Every link is closed until [`Self::start_clock`]. `contacts` have their published
     /// rates, which the emulator multiplies by `payload_scale` and the clock's speed; `seed` decides random loss.
     pub fn bind(node_count: usize, contacts: &[Contact], payload_scale: f64, seed: u64) -> io::Result<Self> {
-        Self::bind_host(HostList::default(), node_count, contacts, payload_scale, seed)
+        Self::bind_host(HostList::default(), node_count, contacts, |_, _| None, payload_scale, seed)
     }
 
-    /// As [`Self::bind`], for one of `hosts`.
+    /// As [`Self::bind`], for one of `hosts`. `find_beam` returns the beam from a sender to a receiver, if one carries that.
     pub fn bind_host(
         hosts: HostList,
         node_count: usize,
         contacts: &[Contact],
+        find_beam: impl Fn(NodeId, NodeId) -> Option<Beam>,
         payload_scale: f64,
         seed: u64,
     ) -> io::Result<Self> {
@@ -89,14 +96,24 @@ impl Emulator {
         for (index, contact) in contacts.iter().enumerate() {
             schedules.entry(get_pair_key(contact.node_a, contact.node_b)).or_default().push((index, *contact));
         }
-        let create_link = |(pair, schedule)| (pair, Mutex::new(Link::new(schedule, payload_scale, seed)));
+        let mut beams = BTreeMap::new();
+        let create_link = |((low, high), schedule)| {
+            let mut link = Link::new(schedule, payload_scale, seed);
+            link.beam = [(low, high), (high, low)].into_iter().find_map(|(sender, receiver)| {
+                let channel = BeamChannel::new(find_beam(sender, receiver)?, payload_scale);
+                Some((sender, beams.entry(sender).or_insert(Arc::new(Mutex::new(channel))).clone()))
+            });
+            ((low, high), Mutex::new(link))
+        };
+        let links = schedules.into_iter().map(create_link).collect();
         let local_nodes = (0..node_count as u16).map(NodeId).filter(|node| hosts.is_local(*node));
         let shared = Arc::new(Shared {
             senders: local_nodes.map(|node| (ports[node.index()].private_address, node)).collect(),
             ports: ports.into_iter().map(RwLock::new).collect(),
             node_count,
             hosts,
-            links: schedules.into_iter().map(create_link).collect(),
+            links,
+            beams,
             clock: OnceLock::new(),
             fidelity: Mutex::default(),
             is_stopping: AtomicBool::new(false),
@@ -178,11 +195,30 @@ impl Emulator {
         rows
     }
 
+    /// Returns the satellite and the traffic so far of every beam. Its links count the lost packets.
+    pub fn list_beam_traffic(&self) -> Vec<(NodeId, Traffic)> {
+        self.shared.beams.iter().map(|(satellite, beam)| (*satellite, beam.lock().traffic)).collect()
+    }
+
+    /// Returns a satellite, the index of a [`crate::run::BEAM_PERIOD_S`], and its wire bytes since the previous call.
+    pub(crate) fn take_beam_usage(&self) -> Vec<(NodeId, u32, u64)> {
+        let rows = self.shared.beams.iter().flat_map(|(satellite, beam)| {
+            let period_bytes = std::mem::take(&mut beam.lock().period_bytes);
+            period_bytes.into_iter().map(|(period, wire_bytes)| (*satellite, period, wire_bytes))
+        });
+        rows.collect()
+    }
+
     pub fn measure_fidelity(&self) -> io::Result<Fidelity> {
         let mut fidelity = *self.shared.fidelity.lock();
         fidelity.unplanned_drop_count +=
             self.shared.ports.iter().map(|port| port.read().read_drop_count()).sum::<io::Result<u64>>()?;
-        fidelity.overflow_packet_count = self.list_traffic().iter().map(|row| row.2.overflow_packet_count).sum();
+        let traffic = self
+            .list_traffic()
+            .into_iter()
+            .map(|row| row.2)
+            .chain(self.list_beam_traffic().into_iter().map(|row| row.1));
+        fidelity.overflow_packet_count = traffic.map(|traffic| traffic.overflow_packet_count).sum();
         Ok(fidelity)
     }
 }

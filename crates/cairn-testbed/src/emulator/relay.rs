@@ -70,7 +70,7 @@ fn shape_message(shared: &Shared, port_index: usize, message: &RecvMeta, bytes: 
             continue;
         };
         let Some(mut link) = shared.lock_link(sender, receiver) else { continue };
-        let is_shaped_here = shared.hosts.is_local(if link.is_air_time_shared { sender.min(receiver) } else { sender });
+        let is_shaped_here = shared.hosts.is_local(link.get_shaping_node(sender, receiver));
         let arrival_s =
             if is_shaped_here { link.transmit_packet(clock, now_s, sender, datagram.len()) } else { Some(now_s) };
         let batch = &mut batches[(sender.index() + receiver.index() + usize::from(sender > receiver)) % batches.len()];

@@ -3,6 +3,7 @@
 use rayon::prelude::*;
 use serde_json::{Map, Value, json};
 
+use super::beam_usage::summarize_beams;
 use super::clearance::Clearance;
 use super::recall::{EntryScore, score_entries};
 use super::{LinkRow, PutStatus, Run, Time};
@@ -20,7 +21,8 @@ pub(super) fn compute_figures(scenario: &Scenario, run: &Run) -> Map<String, Val
         "transfers_audited": run.transfers.is_some(),
     });
     let mut figures = Map::new();
-    for mut part in [json!(run.settings), general, recall, archive, summarize_links(scenario, run)] {
+    let (links, beams) = (summarize_links(scenario, run), summarize_beams(scenario, run));
+    for mut part in [json!(run.settings), general, recall, archive, links, beams] {
         figures.append(part.as_object_mut().expect("each part is a JSON object"));
     }
     figures

@@ -14,11 +14,11 @@ use crate::scenario::{MAX_DURATION_S, Scenario};
 
 const REPORT_FILE: &str = "report.json";
 const ANSWERS_FILE: &str = "answers.jsonl";
-const TABLE_NAMES: [&str; 8] =
-    ["outcomes", "links", "transfers", "headers", "copies", "loads", "mismatches", "downtime"];
+const TABLE_NAMES: [&str; 9] =
+    ["outcomes", "links", "beam_usage", "transfers", "headers", "copies", "loads", "mismatches", "downtime"];
 
 const OUTCOME_COLUMNS: [&str; 5] = ["observation", "status", "saved_s", "released_s", "replicated_s"];
-const LINK_COLUMNS: [&str; 10] = [
+const LINK_COLUMNS: [&str; 12] = [
     "contact",
     "sender",
     "ready_s",
@@ -29,8 +29,11 @@ const LINK_COLUMNS: [&str; 10] = [
     "ready_observation?",
     "overtaken_observation?",
     "overtaken_for_s?",
+    "beam_overtaken_observation?",
+    "beam_overtaken_for_s?",
 ];
-const TRANSFER_COLUMNS: [&str; 10] = [
+const BEAM_USAGE_COLUMNS: [&str; 3] = ["satellite", "start_s", "wire_bytes"];
+const TRANSFER_COLUMNS: [&str; 11] = [
     "contact",
     "sender",
     "observation",
@@ -41,6 +44,7 @@ const TRANSFER_COLUMNS: [&str; 10] = [
     "class",
     "score",
     "duplicate_bytes?",
+    "transmission?",
 ];
 const HEADER_COLUMNS: [&str; 4] = ["contact", "sender", "observation", "time_s"];
 const COPY_COLUMNS: [&str; 5] = ["observation", "node", "stored_s", "removed_s", "state"];
@@ -115,19 +119,27 @@ impl Run {
                 row.add_number(transfer.observation).add_number(transfer.start_s).add_number(transfer.end_s);
                 row.add_number(transfer.range.start).add_number(transfer.range.len());
                 row.add_keyword(&TRANSFER_CLASSES, transfer.class).add_number(format_args!("{:e}", transfer.score));
-                row.add_number(transfer.duplicate_bytes);
+                row.add_number(transfer.duplicate_bytes).add_optional(transfer.transmission);
             })?;
             write_table(&directory.join("headers.csv"), &HEADER_COLUMNS, &self.header_arrivals, |row, _, header| {
                 row.add_number(header.contact).add_text(scenario.get_name(header.sender));
                 row.add_number(header.observation).add_number(header.time_s);
             })?;
         }
+        if let Some(usage) = &self.beam_usage {
+            write_table(&directory.join("beam_usage.csv"), &BEAM_USAGE_COLUMNS, usage, |row, _, usage| {
+                row.add_text(scenario.get_name(usage.satellite)).add_number(usage.start_s).add_number(usage.wire_bytes);
+            })?;
+        }
         write_table(&directory.join("links.csv"), &LINK_COLUMNS, &self.links, |row, _, link| {
             row.add_number(link.contact).add_text(scenario.get_name(link.sender));
             row.add_optional(link.ready_s).add_optional(link.first_payload_s).add_number(link.wire_bytes);
             row.add_number(link.new_payload_bytes).add_number(link.duplicate_payload_bytes);
-            row.add_optional(link.ready_observation).add_optional(link.overtaking.map(|worst| worst.observation));
-            row.add_optional(link.overtaking.map(|worst| worst.duration_s));
+            row.add_optional(link.ready_observation);
+            for worst in [link.overtaking, link.beam_overtaking] {
+                row.add_optional(worst.map(|worst| worst.observation))
+                    .add_optional(worst.map(|worst| worst.duration_s));
+            }
         })?;
         // Last, so that a directory whose writing was interrupted fails to load.
         Ok(write_table(&directory.join("outcomes.csv"), &OUTCOME_COLUMNS, &self.outcomes, |row, index, outcome| {
@@ -150,6 +162,7 @@ impl Run {
             answers: reader.read_answers()?,
             outcomes: reader.read_outcomes()?,
             links: reader.read_links()?,
+            beam_usage: has_table("beam_usage").then(|| reader.read_beam_usage()).transpose()?,
             transfers: settings.is_traced.then(|| reader.read_transfers()).transpose()?,
             header_arrivals: if has_table("headers") { reader.read_header_arrivals()? } else { Vec::new() },
             evidence: (has_table("copies") || has_table("mismatches")).then(|| reader.read_evidence()).transpose()?,
@@ -260,7 +273,12 @@ impl RunReader<'_> {
 
     fn read_links(&self) -> table::Result<Vec<LinkRow>> {
         read_table(&find_table(self.directory, "links"), LINK_COLUMNS, |fields| {
-            let [contact, sender, ready, first_payload, wire, new, duplicate, pending, overtaken, duration] = fields;
+            let [contact, sender, ready, first_payload, wire, new, duplicate, pending, overtakings @ ..] = fields;
+            let parse_overtaking = |overtaken: Field<'_>, duration: Field<'_>| {
+                overtaken.parse_optional(|field| {
+                    Ok(Overtaking { observation: self.parse_observation(field)?, duration_s: duration.parse_number()? })
+                })
+            };
             let (contact, sender) = self.parse_link(contact, sender)?;
             Ok(LinkRow {
                 contact,
@@ -271,16 +289,28 @@ impl RunReader<'_> {
                 new_payload_bytes: new.parse_integer()?,
                 duplicate_payload_bytes: duplicate.parse_integer()?,
                 ready_observation: pending.parse_optional(|field| self.parse_observation(field))?,
-                overtaking: overtaken.parse_optional(|field| {
-                    Ok(Overtaking { observation: self.parse_observation(field)?, duration_s: duration.parse_number()? })
-                })?,
+                overtaking: parse_overtaking(overtakings[0], overtakings[1])?,
+                beam_overtaking: parse_overtaking(overtakings[2], overtakings[3])?,
+            })
+        })
+    }
+
+    fn read_beam_usage(&self) -> table::Result<Vec<BeamUsage>> {
+        read_table(&find_table(self.directory, "beam_usage"), BEAM_USAGE_COLUMNS, |[name, start, wire]| {
+            let satellite = self.node_names.parse_node(name)?;
+            name.require(self.scenario.beams.contains_key(&satellite), "is not in the scenario's beams.csv")?;
+            Ok(BeamUsage {
+                satellite,
+                start_s: start.parse_number_in(0.0..=MAX_DURATION_S)?,
+                wire_bytes: wire.parse_integer()?,
             })
         })
     }
 
     fn read_transfers(&self) -> table::Result<Vec<Arrival>> {
         read_large_table(&find_table(self.directory, "transfers"), TRANSFER_COLUMNS, |fields| {
-            let [contact, sender, observation, start, end, offset, length, class, score, duplicate] = fields;
+            let [contact, sender, observation, start, end, offset, length, class, score, duplicate, transmission] =
+                fields;
             let ((contact, sender), offset_bytes) = (self.parse_link(contact, sender)?, offset.parse_integer::<u32>()?);
             Ok(Arrival {
                 contact,
@@ -292,6 +322,7 @@ impl RunReader<'_> {
                 duplicate_bytes: duplicate.parse_optional(Field::parse_integer)?.unwrap_or(0),
                 class: class.parse_keyword(&TRANSFER_CLASSES)?,
                 score: score.parse_number()? as f32,
+                transmission: transmission.parse_optional(Field::parse_integer)?,
             })
         })
     }

@@ -4,6 +4,7 @@
 //! payload scale. `observation`, `contact` and `visit` are row indexes of the scenario. Facts may be recorded in any
 //! order, except where a method says otherwise. The scenario's faults need no recording.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -16,12 +17,13 @@ use cairn_model::transfer::TransferClass;
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
+use super::beam_order::BeamOrder;
 use super::header_log::{HeaderArrival, HeaderLog};
 use super::loads::ArrivalLog;
 use super::packed_log::{PackedLog, SpillFile};
 use super::send_order::{Departure, SendOrder};
-use super::{Answer, Mismatch, PutStatus, RunSettings, Time};
-use crate::scenario::Scenario;
+use super::{Answer, BEAM_PERIOD_S, Mismatch, PutStatus, RunSettings, Time};
+use crate::scenario::{Availability, Scenario};
 
 /// One recorder per node. [`History::finish`] turns it into a [`super::Run`].
 pub struct History {
@@ -33,7 +35,11 @@ pub struct History {
 impl History {
     pub fn new(scenario: &Scenario, settings: RunSettings) -> Self {
         let spill_file = Arc::default();
-        let nodes = scenario.iter_nodes().map(|node| NodeRecorder::new(scenario, &settings, node, &spill_file));
+        let availability = Availability::new(scenario, &[]);
+        let nodes = scenario.iter_nodes().map(|node| NodeRecorder {
+            beam_order: BeamOrder::new(scenario, &availability, &settings, node),
+            ..NodeRecorder::new(scenario, &settings, node, &spill_file)
+        });
         Self { nodes: nodes.collect(), settings }
     }
 
@@ -57,6 +63,8 @@ pub struct Arrival {
     pub duplicate_bytes: u32,
     pub class: TransferClass,
     pub score: f32,
+    /// Equal for the arrivals of one multicast, as are their `start_s` and `range`. It is unique for the sender.
+    pub transmission: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -119,6 +127,9 @@ pub struct NodeRecorder {
     pub(super) puts: Vec<(u32, PutStatus)>,
     pub(super) traffic: FxHashMap<(u32, NodeId), Traffic>,
     pub(super) send_orders: FxHashMap<u32, SendOrder>,
+    pub(super) beam_order: Option<BeamOrder>,
+    /// By index of the [`BEAM_PERIOD_S`].
+    pub(super) beam_bytes: BTreeMap<u32, f64>,
     pub(super) arrivals: Option<Vec<Arrival>>,
     pub(super) headers: HeaderLog,
     pub(super) arrival_log: ArrivalLog,
@@ -161,6 +172,8 @@ impl NodeRecorder {
             puts: Vec::new(),
             traffic: FxHashMap::default(),
             send_orders: send_orders.collect(),
+            beam_order: None,
+            beam_bytes: BTreeMap::new(),
             arrivals: settings.is_traced.then(Vec::new),
             headers: HeaderLog::new(role, settings.is_traced),
             arrival_log: ArrivalLog::default(),
@@ -209,15 +222,17 @@ impl NodeRecorder {
     /// Records each `Event::LinkOpened`, in order with the contact's departures.
     pub fn record_link_opened(&mut self, contact: u32) {
         self.send_orders.entry(contact).or_default().start_connection();
+        self.beam_order.iter_mut().for_each(|order| order.start_connection(contact));
     }
 
-    /// Records a transfer that this node sends. Those of one contact must be recorded in the order polled.
+    /// Records a transfer that this node sends. Those of one contact, and of one beam, must be recorded in the order polled.
     pub fn record_departure(&mut self, mut departure: Departure) {
         // An interval on the node's clock says nothing about true time before the clock's latest step.
         for step_s in self.clock_steps_s.iter().filter(|step_s| **step_s <= departure.time_s) {
             departure.ranked_s = departure.ranked_s.max(*step_s);
             departure.eligible_s = departure.eligible_s.map(|eligible_s| eligible_s.max(*step_s));
         }
+        self.beam_order.iter_mut().for_each(|order| order.add_departure(departure));
         let order = self.send_orders.entry(departure.contact).or_default();
         order.add_departure(departure);
         if order.is_forwarding {
@@ -267,6 +282,12 @@ impl NodeRecorder {
     /// Adds to the bytes that `sender` put on the link, packet headers included, at either end.
     pub fn record_wire_bytes(&mut self, contact: u32, sender: NodeId, wire_bytes: u64) {
         self.traffic.entry((contact, sender)).or_default().wire_bytes += wire_bytes;
+    }
+
+    /// Adds to the bytes that this satellite put on its beam at `time_s`, with a multicast once. They also count for the
+    /// link of each receiver, through [`Self::record_wire_bytes`].
+    pub fn record_beam_bytes(&mut self, time_s: f64, wire_bytes: f64) {
+        *self.beam_bytes.entry((time_s / BEAM_PERIOD_S) as u32).or_default() += wire_bytes;
     }
 
     /// Records the region and probability of each target of a forecast that this robot published, in time order.

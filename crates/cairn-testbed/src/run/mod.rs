@@ -3,6 +3,8 @@
 //! A driver records facts in a [`History`], which reduces them to a [`Run`], from which a [`Report`] is computed.
 
 mod analysis;
+mod beam_order;
+mod beam_usage;
 mod clearance;
 mod completeness;
 mod coverage;
@@ -33,6 +35,7 @@ use cairn_model::fleet::NodeId;
 use serde::{Deserialize, Serialize};
 
 pub use analysis::{Analysis, Cause, HeaderAnalysis, NoticeGroup, RecallAnalysis, StoreFill};
+pub use beam_usage::{BEAM_PERIOD_S, BeamUsage};
 pub use files::check_output_directory;
 pub(crate) use files::read_report;
 pub use header_log::HeaderArrival;
@@ -57,6 +60,8 @@ pub struct Run {
     /// By observation index.
     pub outcomes: Vec<Outcome>,
     pub links: Vec<LinkRow>,
+    /// By satellite and time. `None` for a scenario without beams, or a run directory without `beam_usage.csv`.
+    pub beam_usage: Option<Vec<BeamUsage>>,
     /// `None` unless the run is traced.
     pub transfers: Option<Vec<Arrival>>,
     /// Sorted by time. Empty unless the run is traced.
@@ -145,6 +150,8 @@ pub struct LinkRow {
     pub ready_observation: Option<u32>,
     /// The longest one on this link.
     pub overtaking: Option<Overtaking>,
+    /// The longest one by the transfers of the other links on the same beam.
+    pub beam_overtaking: Option<Overtaking>,
 }
 
 impl LinkRow {

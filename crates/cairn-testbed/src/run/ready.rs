@@ -101,7 +101,7 @@ impl<'a> ReadyTimes<'a> {
         let air_time_share = if contact.is_half_duplex { MIN_AIR_TIME_SHARE } else { 1.0 };
         let usable_share = USABLE_VOLUME_SHARE * air_time_share * (1.0 - f64::from(contact.loss));
         let rate_factor = availability.get_rate_factor(contact, period.clone());
-        let bytes_per_s = contact.get_rate_bps(link.sender) as f64 / 8.0 * usable_share * rate_factor;
+        let bytes_per_s = scenario.get_peak_rate_bps(contact, link.sender) as f64 / 8.0 * usable_share * rate_factor;
         let get_limit_s = |ready_s: f64| (ready_s + FIRST_PAYLOAD_LIMIT_S).min(first_payload_s);
         let receiver = contact.get_peer(link.sender);
         let compute_free_bytes =

@@ -40,11 +40,13 @@ impl History {
         let (outcomes, first_archived) = compute_outcomes(scenario, &recorders, &timelines);
         let coverages = CoverageIndex::new(scenario, &outcomes).compute_visited_coverages();
         recorders.par_iter_mut().with_max_len(1).for_each(|recorder| select_headers(scenario, &coverages, recorder));
+        let beam_usage = (!scenario.beams.is_empty()).then(|| list_beam_usage(&settings, &recorders));
         let mut run = Run {
             settings,
             answers,
             outcomes,
             links: Vec::new(),
+            beam_usage,
             transfers: None,
             header_arrivals,
             evidence: None,
@@ -154,6 +156,9 @@ fn sum_traffic(
     sender: NodeId,
 ) -> Vec<LinkRow> {
     let unscale = |bytes: u64| (bytes as f64 / settings.payload_scale).round() as u64;
+    let recorder = &recorders[sender.index()];
+    let round_duration =
+        |worst: Overtaking| Overtaking { duration_s: round_to_milliseconds(worst.duration_s), ..worst };
     let contacts = (0..).zip(&scenario.contacts).take_while(|(_, row)| row.start_s < scenario.settings.duration_s);
     let rows = contacts.filter(|(_, row)| row.has_node(sender)).map(|(contact, row)| {
         let mut traffic = Traffic::default();
@@ -169,12 +174,26 @@ fn sum_traffic(
             new_payload_bytes: unscale(traffic.new_payload_bytes),
             duplicate_payload_bytes: unscale(traffic.duplicate_payload_bytes),
             ready_observation: None,
-            overtaking: recorders[sender.index()].send_orders[&contact]
-                .worst_overtaking
-                .map(|worst| Overtaking { duration_s: round_to_milliseconds(worst.duration_s), ..worst }),
+            overtaking: recorder.send_orders[&contact].worst_overtaking.map(round_duration),
+            beam_overtaking: recorder
+                .beam_order
+                .as_ref()
+                .and_then(|order| order.get_worst_overtaking(contact))
+                .map(round_duration),
         }
     });
     rows.collect()
+}
+
+fn list_beam_usage(settings: &RunSettings, recorders: &[NodeRecorder]) -> Vec<BeamUsage> {
+    let rows = recorders.iter().flat_map(|recorder| {
+        recorder.beam_bytes.iter().map(|(period, bytes)| BeamUsage {
+            satellite: recorder.node,
+            start_s: f64::from(*period) * BEAM_PERIOD_S,
+            wire_bytes: (bytes / settings.payload_scale).round() as u64,
+        })
+    });
+    rows.filter(|row| row.wire_bytes > 0).collect()
 }
 
 fn round_to_milliseconds(time_s: f64) -> f64 {

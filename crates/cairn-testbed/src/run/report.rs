@@ -108,12 +108,14 @@ impl fmt::Display for Report {
                     ("download GB per robot and day", "download_gb_per_robot_day"),
                 ],
             ),
+            ("Beams", &[("used share", "beam_used_share"), ("payload per byte", "beam_payload_per_byte")]),
             ("Query latency", &[("p99", "query_latency_p99_ms")]),
         ];
         let [scenario, policy, speed, scale] =
             ["scenario", "policy", "speed", "payload_scale"].map(|key| &self.figures[key]);
         writeln!(formatter, "Scenario {scenario}, policy {policy}, speed {speed}, payload scale {scale}")?;
-        for (title, figures) in lines {
+        let has_beams = self.figures.contains_key("beam_wire_bytes");
+        for (title, figures) in lines.into_iter().filter(|(title, _)| has_beams || *title != "Beams") {
             writeln!(formatter, "{title:<15}{}", figures.iter().map(format_figure).collect::<Vec<_>>().join(", "))?;
         }
         self.analysis.iter().try_for_each(|analysis| analysis.fmt(formatter))?;

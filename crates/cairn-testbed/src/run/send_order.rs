@@ -17,6 +17,7 @@ pub struct Departure {
     pub ranked_s: f64,
     /// See [`Transfer::eligible_at`].
     pub eligible_s: Option<f64>,
+    pub size_bytes: u32,
 }
 
 impl Departure {
@@ -24,7 +25,8 @@ impl Departure {
     pub fn new(contact: u32, observation: u32, time_s: f64, node_time: Timestamp, transfer: &Transfer) -> Self {
         let to_seconds = |time| convert_node_time(time, node_time, time_s);
         let (ranked_s, eligible_s) = (to_seconds(transfer.ranked_at), transfer.eligible_at.map(to_seconds));
-        Self { contact, observation, time_s, priority: transfer.priority, ranked_s, eligible_s }
+        let size_bytes = transfer.range.len() as u32;
+        Self { contact, observation, time_s, priority: transfer.priority, ranked_s, eligible_s, size_bytes }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use cairn_model::fleet::NodeId;
-use cairn_model::plan::ContactPlan;
+use cairn_model::plan::{Contact, ContactPlan, count_peak_contacts};
 
 use super::{ContactRow, Fault, FaultKind, Scenario};
 
@@ -13,6 +13,8 @@ pub struct Availability<'a> {
     /// By node index.
     downtime: Vec<Vec<Range<f64>>>,
     faults: Vec<Vec<&'a Fault>>,
+    /// The contacts that beams carry, in milliseconds from the scenario's start.
+    beam_contacts: ContactPlan,
 }
 
 impl<'a> Availability<'a> {
@@ -26,7 +28,11 @@ impl<'a> Availability<'a> {
         for (node, period) in measured_downtime {
             downtime[node.index()].push(period.clone());
         }
-        Self { scenario, downtime, faults }
+        let is_on_beam = |row: &&ContactRow| {
+            scenario.find_beam(row.node_a, row.node_b).or_else(|| scenario.find_beam(row.node_b, row.node_a)).is_some()
+        };
+        let beam_contacts = scenario.contacts.iter().filter(is_on_beam).map(|row| row.to_contact(0));
+        Self { scenario, downtime, faults, beam_contacts: ContactPlan::new(beam_contacts.collect()) }
     }
 
     pub fn get_faults(&self, node: NodeId) -> &[&'a Fault] {
@@ -49,6 +55,16 @@ impl<'a> Availability<'a> {
     pub fn get_rate_factor(&self, contact: &ContactRow, period: Range<f64>) -> f64 {
         let faults = self.iter_link_faults(contact);
         faults.filter(|(other, _)| other.start < period.end && period.start < other.end).map(|fault| fault.1).product()
+    }
+
+    /// Returns the published rate on which `sender` can count throughout `contact`. On a beam, that is at most an equal share
+    /// among the most robots that have a contact with the satellite at once during this one.
+    pub fn get_assured_rate_bps(&self, contact: &ContactRow, sender: NodeId) -> u64 {
+        let rate_bps = contact.get_rate_bps(sender);
+        let Some(beam) = self.scenario.find_beam(sender, contact.get_peer(sender)) else { return rate_bps };
+        let Contact { start_at, end_at, .. } = contact.to_contact(0);
+        let robot_count = count_peak_contacts(self.beam_contacts.iter_contacts(sender, start_at, end_at - 1));
+        rate_bps.min(beam.down_bps / u64::from(robot_count.max(1)))
     }
 
     /// Returns the parts of `period` in which the rate factor of `contact` is constant, each with that factor.

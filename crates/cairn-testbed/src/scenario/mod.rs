@@ -133,6 +133,12 @@ impl Scenario {
         self.beams.get(&sender).copied().filter(|_| self.get_role(receiver) == Role::Robot)
     }
 
+    /// Returns the most that `sender` can average over `contact`: the contact's rate, or that of a slower beam.
+    pub fn get_peak_rate_bps(&self, contact: &ContactRow, sender: NodeId) -> u64 {
+        let beam_bps = self.find_beam(sender, contact.get_peer(sender)).map_or(u64::MAX, |beam| beam.down_bps);
+        contact.get_rate_bps(sender).min(beam_bps)
+    }
+
     /// Returns every contact, published or not, at the same index as in [`Self::contacts`].
     pub fn to_contact_plan(&self) -> ContactPlan {
         ContactPlan::new(self.contacts.iter().map(|contact| contact.to_contact(self.settings.start_at)).collect())

@@ -204,6 +204,7 @@ pub fn create_departure(time_s: f64, contact: u32, observation: u32) -> Departur
         priority: Priority::new(TransferClass::Archive, 1e-6),
         ranked_s: time_s,
         eligible_s: Some(time_s),
+        size_bytes: 1000,
     }
 }
 
@@ -224,6 +225,7 @@ pub fn create_arrival(
         duplicate_bytes: 0,
         class: TransferClass::Archive,
         score: 1e-6,
+        transmission: None,
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod analysis;
 mod assessment;
+mod beams;
 mod figures;
 mod fixture;
 mod headers;

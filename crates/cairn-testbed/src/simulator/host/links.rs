@@ -358,8 +358,18 @@ impl<'a> Host<'a> {
         let (contact, sender) = (connection.contact_index, connection.contact.get_peer(self.id));
         for SentTransfer { transfer: Transfer { item, range, priority, .. }, start_s, end_s } in batch {
             let (Priority { class, score, .. }, observation) = (priority, get_observation_index(&item));
-            let arrival =
-                Arrival { contact, sender, observation, start_s, end_s, range, duplicate_bytes: 0, class, score };
+            let arrival = Arrival {
+                contact,
+                sender,
+                observation,
+                start_s,
+                end_s,
+                range,
+                duplicate_bytes: 0,
+                class,
+                score,
+                transmission: None,
+            };
             let class = storage_class.unwrap_or(class.get_storage_class(self.role));
             self.start_disk_operation(DiskOperation::Receive { item, class, arrival });
         }

@@ -1,0 +1,112 @@
+//! The order in which a satellite started the transfers of all robots on its beam.
+//!
+//! A transfer is overtaken across the beam if it waits in its link's queue while transfers of a lower rank start on other
+//! links. Two things excuse that: the first payload of a connection may precede everything, and a link that is still sending
+//! at its contact's rate cannot take more. The checker does not ask the driver when a link was busy. It allows the time that the
+//! link's earlier transfers need at [`ASSURED_RATE_SHARE`] of that rate.
+//!
+//! Control traffic can fill a beam for many seconds, and delay a link's earlier transfers by as much. So the duration of an
+//! overtaking is the lesser of the time until the last lower transfer started, and the beam's time that those transfers take.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use cairn_model::fleet::NodeId;
+use cairn_model::transfer::Priority;
+use rustc_hash::FxHashMap;
+
+use super::{Departure, Overtaking, RunSettings};
+use crate::scenario::{Availability, Scenario};
+
+/// Bulk messages may take half of a link, and packet headers and retransmissions a fifth of the rest.
+const ASSURED_RATE_SHARE: f64 = 0.4;
+/// Bounds the memory, and so the longest overtaking that is measured.
+const MAX_AGE_S: f64 = 600.0;
+
+struct Transmission {
+    time_s: f64,
+    priority: Priority,
+    observation: u32,
+    size_bytes: u32,
+}
+
+struct BeamLink {
+    /// At the slowest of the contact's faults, net of loss.
+    bytes_per_s: f64,
+    /// A link may stall outside these. Empty for a half-duplex contact, whose robot decides how much it receives.
+    working_periods_s: Vec<Range<f64>>,
+    /// The connection's latest departure, and how long all its departures still took then at `bytes_per_s`.
+    backlog: Option<(f64, f64)>,
+    worst_overtaking: Option<Overtaking>,
+}
+
+pub(super) struct BeamOrder {
+    bytes_per_s: f64,
+    /// By contact, for those with robots.
+    links: FxHashMap<u32, BeamLink>,
+    /// Oldest first, without first payloads, and with a multicast once.
+    transmissions: VecDeque<Transmission>,
+}
+
+impl BeamOrder {
+    /// Returns `None` if `satellite` has no beam.
+    pub fn new(
+        scenario: &Scenario,
+        availability: &Availability<'_>,
+        settings: &RunSettings,
+        satellite: NodeId,
+    ) -> Option<Self> {
+        let to_bytes_per_s = |rate_bps: u64| rate_bps as f64 / 8.0 * settings.payload_scale;
+        let bytes_per_s = to_bytes_per_s(scenario.beams.get(&satellite)?.down_bps);
+        let contacts = (0..).zip(&scenario.contacts).filter(|(_, contact)| {
+            contact.has_node(satellite) && scenario.find_beam(satellite, contact.get_peer(satellite)).is_some()
+        });
+        let links = contacts.map(|(index, contact)| {
+            let mut periods_s = availability.list_usable_periods(contact, satellite);
+            periods_s.retain(|_| !contact.is_half_duplex);
+            let factors = periods_s.iter().map(|period_s| availability.get_rate_factor(contact, period_s.clone()));
+            let link_bytes_per_s = to_bytes_per_s(contact.get_rate_bps(satellite)) * factors.fold(1.0, f64::min);
+            let bytes_per_s = link_bytes_per_s.min(bytes_per_s) * f64::from(1.0 - contact.loss);
+            (index, BeamLink { bytes_per_s, working_periods_s: periods_s, backlog: None, worst_overtaking: None })
+        });
+        Some(Self { bytes_per_s, links: links.collect(), transmissions: VecDeque::new() })
+    }
+
+    pub fn start_connection(&mut self, contact: u32) {
+        self.links.entry(contact).and_modify(|link| link.backlog = None);
+    }
+
+    /// The departures of all contacts must be added in the order polled.
+    pub fn add_departure(&mut self, departure: Departure) {
+        let Departure { contact, observation, time_s, priority, ranked_s, size_bytes, .. } = departure;
+        let Some(link) = self.links.get_mut(&contact) else { return };
+        let remaining_s =
+            link.backlog.map_or(0.0, |(previous_s, backlog_s)| (previous_s + backlog_s - time_s).max(0.0));
+        let backlog = (time_s, remaining_s + f64::from(size_bytes) / link.bytes_per_s);
+        let Some((previous_s, backlog_s)) = link.backlog.replace(backlog) else { return };
+
+        if link.working_periods_s.iter().any(|period_s| period_s.contains(&previous_s) && period_s.contains(&time_s)) {
+            let (busy_s, queued_s) = (backlog_s / ASSURED_RATE_SHARE, ranked_s.max(previous_s));
+            let recent = self.transmissions.iter().rev().take_while(|other| other.time_s > queued_s);
+            let mut lower = recent.filter(|other| other.priority < priority).peekable();
+            let elapsed_s = lower.peek().map_or(0.0, |last| last.time_s - ranked_s.max(previous_s + busy_s));
+            let duration_s = if elapsed_s > link.worst_overtaking.map_or(0.0, |worst| worst.duration_s) {
+                elapsed_s.min(lower.map(|other| f64::from(other.size_bytes)).sum::<f64>() / self.bytes_per_s - busy_s)
+            } else {
+                0.0
+            };
+            if duration_s > link.worst_overtaking.map_or(0.0, |worst| worst.duration_s) {
+                link.worst_overtaking = Some(Overtaking { observation, duration_s });
+            }
+        }
+        while self.transmissions.pop_front_if(|oldest| oldest.time_s < time_s - MAX_AGE_S).is_some() {}
+        let is_repeated = |last: &Transmission| (last.observation, last.priority) == (observation, priority);
+        if !self.transmissions.back().is_some_and(is_repeated) {
+            self.transmissions.push_back(Transmission { time_s, priority, observation, size_bytes });
+        }
+    }
+
+    pub fn get_worst_overtaking(&self, contact: u32) -> Option<Overtaking> {
+        self.links.get(&contact)?.worst_overtaking
+    }
+}
