@@ -88,6 +88,16 @@ impl Tile {
         self.join(0).get_centre().expect("a tile has a central cell")
     }
 
+    /// Returns the tiles that share a boundary with this one. The tile must be that of a valid cell.
+    pub fn list_neighbors(self) -> SmallVec<[Self; 6]> {
+        let centre = CellIndex::try_from(self.join(0).0).expect("a tile has a central cell");
+        let resolution = Resolution::try_from(u8::from(centre.resolution()).saturating_sub(3));
+        let parent = resolution.ok().and_then(|resolution| centre.parent(resolution)).expect("a cell has a tile");
+        let neighbors: SmallVec<[CellIndex; 7]> = parent.grid_disk(1);
+        let centres = neighbors.into_iter().filter_map(|neighbor| neighbor.center_child(centre.resolution()));
+        centres.map(|cell| Cell(cell.into()).split().0).filter(|tile| *tile != self).collect()
+    }
+
     /// The inverse of [`Cell::split`].
     pub fn join(self, offset: u16) -> Cell {
         let (shift, mask) = locate_offset_digits(self.0);

@@ -5,6 +5,7 @@ use std::ops::Range;
 use geo::{Coord, Line};
 
 use super::{METRES_PER_DEGREE, Shape, shift_longitude};
+use crate::footprint::Footprint;
 use crate::query_area::RESERVED_ITEM_COUNT;
 
 /// Coordinates are in 1e-7 degrees, as in headers, and distances in 1e-7 degrees of latitude.
@@ -41,15 +42,28 @@ pub struct Figures {
 
 impl Figures {
     pub fn new(ground: &Shape) -> Self {
+        Self::with_capacity(ground, RESERVED_ITEM_COUNT)
+    }
+
+    /// Reserves memory for `disc_count` discs.
+    pub fn with_capacity(ground: &Shape, disc_count: usize) -> Self {
         let origin_longitude = ground.parts.first().map_or(0.0, |part| part.bounds.center().x);
         let mut figures = Self {
             origin_longitude,
             ground_count: 0,
-            figures: Vec::with_capacity(RESERVED_ITEM_COUNT),
-            vertices: Vec::with_capacity(RESERVED_ITEM_COUNT),
+            figures: Vec::with_capacity(disc_count + 2),
+            vertices: Vec::with_capacity(disc_count + 2),
         };
         figures.add_shape(ground);
         Self { ground_count: figures.figures.len() as u32, ..figures }
+    }
+
+    /// Returns the index of the footprint's figure.
+    pub fn add_footprint(&mut self, footprint: Footprint) -> u32 {
+        match footprint.outline {
+            Some(outline) => self.add_shape(&outline.to_shape()),
+            None => self.add_disc(footprint.position.to_coord(), footprint.radius_m),
+        }
     }
 
     /// Returns the index of the disc's figure.
