@@ -30,6 +30,7 @@ use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use cairn_model::fleet::NodeId;
+use cairn_model::plan::Beams;
 use rustc_hash::FxHashSet;
 
 pub use file::{WindowFile, read_windows};
@@ -51,6 +52,7 @@ pub struct Problem<'a> {
     pub stations: &'a [Site],
     /// Every node that is neither a robot nor a station is a satellite.
     pub windows: &'a [ContactRow],
+    pub beams: Beams,
     /// The plan that the fleet follows now, with the node ids and the time base of `windows`. It may be empty.
     pub previous: &'a [ContactRow],
     /// A previous contact that exceeds its window by at most this much stays as it is.
@@ -60,14 +62,14 @@ pub struct Problem<'a> {
 }
 
 impl<'a> Problem<'a> {
-    /// Returns a problem without a previous plan.
+    /// Returns a problem without beams or a previous plan.
     pub fn new(
         [robots, stations]: [&'a [Site]; 2],
         windows: &'a [ContactRow],
         period_s: Range<f64>,
         limits: Limits,
     ) -> Self {
-        Self { robots, stations, windows, previous: &[], window_tolerance_s: 0, period_s, limits }
+        Self { robots, stations, windows, beams: Beams::new(), previous: &[], window_tolerance_s: 0, period_s, limits }
     }
 
     /// Returns the rate of `sender` in `window`, net of loss.

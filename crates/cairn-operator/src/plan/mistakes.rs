@@ -12,9 +12,9 @@ use cairn_node::fleet::manifest::format_time;
 use super::{clip_contacts, find_file_start, list_passes};
 
 /// A handshake and a robot's slice of a plan take about ten seconds at this rate.
-const MIN_RATE_BPS: u64 = 8000;
+pub(super) const MIN_RATE_BPS: u64 = 8000;
 /// A rate that is written in the next larger unit is lower by this factor.
-const UNIT_FACTOR: u64 = 1000;
+pub(super) const UNIT_FACTOR: u64 = 1000;
 /// Eight times the delay to the Moon.
 const MAX_DELAY_MS: f32 = 10_000.0;
 /// A loss of 0.5%, written as a percentage, reaches this.
@@ -29,6 +29,17 @@ pub struct Findings {
     /// Reasons not to publish the plan.
     pub refusals: Vec<String>,
     pub warnings: Vec<String>,
+}
+
+impl Findings {
+    /// `other_count` is the number of further problems of the same kind.
+    pub(super) fn add_refusal(&mut self, problem: String, other_count: usize) {
+        self.refusals.push(if other_count == 0 {
+            problem
+        } else {
+            format!("{problem} (and {other_count} more like it)")
+        });
+    }
 }
 
 /// `contacts` are those of the new file, and `previous` those of the plan that it is spliced into at `start_at`.
@@ -68,11 +79,7 @@ impl Review<'_> {
     fn refuse_contacts(&mut self, contacts: &[Contact], find_problem: impl Fn(&Contact) -> Option<String>) {
         let mut problems = contacts.iter().filter_map(|contact| Some((contact, find_problem(contact)?)));
         let Some((contact, problem)) = problems.next() else { return };
-        let others = match problems.count() {
-            0 => String::new(),
-            count => format!(" (and {count} more like it)"),
-        };
-        self.findings.refusals.push(format!("{} has {problem}{others}", self.describe_contact(contact)));
+        self.findings.add_refusal(format!("{} has {problem}", self.describe_contact(contact)), problems.count());
     }
 
     fn check_links(&mut self, contacts: &[Contact], previous: &[Contact]) {

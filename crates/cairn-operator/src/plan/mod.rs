@@ -1,6 +1,7 @@
 //! Contact plans from other tools, and the assessment of a plan before it is published.
 
 mod assessment;
+mod beams;
 mod comparison;
 mod hdtn;
 mod import;
@@ -11,6 +12,7 @@ mod splice;
 mod tests;
 
 pub use assessment::{Assessment, MAX_LOAD, RobotAssessment, StationAssessment, assess_plan, list_passes};
+pub use beams::{BeamAssessment, assess_beams};
 pub use comparison::{PlanComparison, compare_plans};
 pub use import::{ImportOptions, ImportedPlan, PlanFormat, import_plan};
 pub use mistakes::{Findings, find_mistakes};

@@ -130,7 +130,10 @@ pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario> {
     ensure!(beam.down_bps > 0 || !beam.is_multicast, "--multicast needs --beam-mbps above 0");
     let satellites = (first_satellite.0..).take(orbits.len()).map(NodeId);
     let beams: Beams = satellites.filter(|_| beam.down_bps > 0).map(|satellite| (satellite, beam)).collect();
-    let problem = Problem::new([&robots, &stations], &windows, 0.0..duration_s, options.links.limits);
+    let problem = Problem {
+        beams: beams.clone(),
+        ..Problem::new([&robots, &stations], &windows, 0.0..duration_s, options.links.limits)
+    };
     let mut contacts =
         if options.choose_passes { choose_plan(&problem)?.contacts } else { grants::grant_contacts(&problem) };
     contacts.extend(encounters::generate_encounters(&routes, options));

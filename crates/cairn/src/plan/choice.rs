@@ -3,11 +3,14 @@
 use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use cairn_client::Role;
 use cairn_model::fleet::NodeId;
+use cairn_model::plan::Beams;
 use cairn_node::config::Scope;
+use cairn_node::fleet::abbreviate_list;
 use cairn_operator::Operator;
+use cairn_operator::beams::read_selected_beams;
 use cairn_operator::choice::{Choice, LOST_SATELLITE_COUNT, Problem, draw_plan};
 use cairn_operator::contacts::{ContactRow, write_contacts};
 use cairn_operator::orbit::Orbit;
@@ -29,6 +32,9 @@ pub struct ChoiceArguments {
     /// Give this node no contact, such as a satellite that has failed. Repeatable. Revoked nodes never get one
     #[arg(long, value_name = "NAME")]
     exclude: Vec<String>,
+    /// CSV file with the columns satellite,down_bps,is_multicast [default: the beams of the signed plan]
+    #[arg(long, value_name = "FILE")]
+    beams: Option<PathBuf>,
     /// The contacts.csv to write
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -48,6 +54,8 @@ pub struct ChoiceArguments {
 pub struct PlannedFleet<'a> {
     /// The caller appends the satellites to its names.
     pub sites: Sites,
+    /// The robots and stations, removed ones included. Their ids precede those of the satellites.
+    site_count: usize,
     revoked_names: HashSet<String>,
     operator: Option<Operator>,
     arguments: &'a ChoiceArguments,
@@ -64,6 +72,7 @@ impl ChoiceArguments {
         let revoked_members = members.filter(|member| member.revoked_from.is_some()).map(|member| member.name.clone());
         let revoked_robots = reports.into_iter().filter(|robot| robot.is_revoked).map(|robot| robot.name);
         Ok(PlannedFleet {
+            site_count: sites.names.len(),
             sites,
             revoked_names: revoked_members.chain(revoked_robots).collect(),
             operator,
@@ -93,6 +102,15 @@ impl ChoiceArguments {
                 choice.groups.iter().map(|group| group.min_duty_cycle).fold(1.0, f64::min),
                 problem.limits.robot_duty_cycle
             );
+        }
+        if let Some(path) = &self.beams {
+            print_line(format!(
+                "The plan is chosen for {} beams; publish it with --beams {}",
+                problem.beams.len(),
+                path.display()
+            ))?;
+        } else if !problem.beams.is_empty() {
+            print_line(format!("The plan is chosen for the {} beams of the signed plan.", problem.beams.len()))?;
         }
         let list_coming = |rows: &[ContactRow]| -> Vec<_> {
             let coming =
@@ -129,13 +147,51 @@ impl PlannedFleet<'_> {
     /// Returns the signed plan's contacts among these nodes, in seconds from `origin`, or none with --fresh.
     pub fn list_signed_contacts(&self, origin: i64) -> Result<Vec<ContactRow>> {
         let Some(operator) = self.operator.as_ref().filter(|_| !self.arguments.fresh) else { return Ok(Vec::new()) };
-        let ids: HashMap<_, _> = self.sites.names.iter().zip((0..).map(NodeId)).collect();
-        let find_id = |node: NodeId| ids.get(&operator.get_manifest().members.get(node.index())?.name).copied();
+        let ids = self.index_names();
+        let find_id = |node| find_planned_id(operator, &ids, node);
         let rows = operator.list_contacts()?.into_iter().map(|contact| ContactRow::from_contact(&contact, origin));
         Ok(rows
             .filter_map(|row| Some(ContactRow { node_a: find_id(row.node_a)?, node_b: find_id(row.node_b)?, ..row }))
             .collect())
     }
+
+    /// Returns the beams of --beams, or else those of the signed plan. Call it once the satellites have their names.
+    pub fn read_beams(&self) -> Result<Beams> {
+        let ids = self.index_names();
+        let Some(path) = &self.arguments.beams else {
+            let Some(operator) = &self.operator else { return Ok(Beams::new()) };
+            let plan = operator.decode_plan()?;
+            let beams =
+                plan.beams().iter().filter_map(|(node, beam)| Some((find_planned_id(operator, &ids, *node)?, *beam)));
+            return Ok(beams.collect());
+        };
+        let mut unknown_names = Vec::new();
+        let beams = read_selected_beams(path, |name| {
+            let satellite = ids.get(name.text()).copied();
+            name.require(
+                satellite.is_none_or(|node| node.index() >= self.site_count),
+                "is a robot or station of --sites",
+            )?;
+            unknown_names.extend(satellite.is_none().then(|| format!("{:?}", name.text())));
+            Ok(satellite)
+        })?;
+        if !unknown_names.is_empty() {
+            let message =
+                format!("these satellites of {} have no window: {}", path.display(), abbreviate_list(&unknown_names));
+            ensure!(!beams.is_empty(), "{message}; it must name the satellites as the windows or orbits do");
+            eprintln!("warning: {message}");
+        }
+        Ok(beams)
+    }
+
+    fn index_names(&self) -> HashMap<&str, NodeId> {
+        self.sites.names.iter().map(String::as_str).zip((0..).map(NodeId)).collect()
+    }
+}
+
+/// Returns the id in `ids` of the manifest's `node`.
+fn find_planned_id(operator: &Operator, ids: &HashMap<&str, NodeId>, node: NodeId) -> Option<NodeId> {
+    ids.get(operator.get_manifest().members.get(node.index())?.name.as_str()).copied()
 }
 
 /// Returns every robot of the station's manifest.

@@ -77,8 +77,11 @@ pub fn choose_from_windows(arguments: ChooseArguments) -> Result<()> {
         let times_s = windows.rows.iter_mut().chain(&mut previous).flat_map(|row| [&mut row.start_s, &mut row.end_s]);
         times_s.chain([&mut period_s.start, &mut period_s.end]).for_each(|time_s| *time_s -= origin_s);
     }
-    let problem =
-        Problem { previous: &previous, ..Problem::new(fleet.get_sites(), &windows.rows, period_s, arguments.limits) };
+    let problem = Problem {
+        beams: fleet.read_beams()?,
+        previous: &previous,
+        ..Problem::new(fleet.get_sites(), &windows.rows, period_s, arguments.limits)
+    };
     let choice = choose_plan(&problem)?;
     let shortfalls = list_shortfalls(&problem, &choice, &fleet.sites.names);
     ensure!(

@@ -9,6 +9,7 @@ mod show;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use cairn_model::plan::Beam;
 use cairn_operator::contacts::write_contacts;
 use cairn_operator::plan::{ImportOptions, import_plan};
 use jiff::Timestamp;
@@ -59,4 +60,8 @@ pub fn run_command(command: Command) -> Result<()> {
 
 fn print_start(start: Timestamp) -> Result<()> {
     print_line(format!("Publish it with --start {start}"))
+}
+
+fn format_beam(beam: Beam) -> String {
+    format!("{} bit/s, {}", beam.down_bps, if beam.is_multicast { "multicast" } else { "unicast" })
 }

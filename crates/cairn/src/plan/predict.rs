@@ -50,6 +50,7 @@ pub fn predict_plan(arguments: PredictArguments) -> Result<()> {
         predict_windows(&orbits, first_satellite, fleet.get_sites(), start_at, duration_s, &arguments.links)?;
     fleet.remove_unused(&mut windows)?;
     let problem = Problem {
+        beams: fleet.read_beams()?,
         previous: &fleet.list_signed_contacts(start_at)?,
         window_tolerance_s: WINDOW_TOLERANCE_S,
         ..Problem::new(fleet.get_sites(), &windows, 0.0..duration_s, arguments.links.limits)

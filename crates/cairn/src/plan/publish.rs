@@ -5,15 +5,19 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use cairn_client::Client;
 use cairn_model::fleet::{Fleet, NodeId};
-use cairn_model::plan::Contact;
+use cairn_model::plan::{Contact, ContactPlan};
 use cairn_node::config::Scope;
+use cairn_operator::beams::read_beams;
 use cairn_operator::contacts::{TimeBase, read_plan};
 use cairn_operator::nodes::NameIndex;
 use cairn_operator::options::{parse_time, parse_within};
-use cairn_operator::plan::{Assessment, Findings, MAX_LOAD, assess_plan, compare_plans, find_mistakes};
+use cairn_operator::plan::{
+    Assessment, BeamAssessment, Findings, MAX_LOAD, assess_beams, assess_plan, compare_plans, find_mistakes,
+};
 use cairn_operator::{Operator, PlanDraft, QueuedPlans};
 use jiff::Timestamp;
 
+use super::format_beam;
 use crate::connection::Connection;
 use crate::fleet::FleetDirectory;
 use crate::fleet::station::{Recipient, confirm_number};
@@ -29,6 +33,9 @@ pub struct PublishArguments {
     /// Read the file's ISO times that have no offset as UTC
     #[arg(long)]
     utc: bool,
+    /// CSV file with the columns satellite,down_bps,is_multicast. It replaces all beams [default: keep the signed plan's]
+    #[arg(long, value_name = "FILE")]
+    beams: Option<PathBuf>,
     /// Report every node's load, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -63,15 +70,29 @@ pub fn publish_plan(arguments: PublishArguments) -> Result<()> {
     let time_base = TimeBase { start_at: arguments.start.map(Timestamp::as_millisecond), assumes_utc: arguments.utc };
     let contacts = read_plan(&arguments.file, &names, time_base)?;
     ensure!(!contacts.is_empty(), "{} has no contacts", arguments.file.display());
+    let previous = operator.decode_plan()?;
+    let beams = match &arguments.beams {
+        Some(path) => read_beams(path, &names, |node| fleet.nodes[node.index()].role)?,
+        None => previous.beams().clone(),
+    };
     let assessment = assess_plan(&fleet, &contacts, arguments.gb_per_day * 1e9);
     write_stdout(format_assessment(&fleet, &assessment, arguments.dry_run)?.as_bytes())?;
+    let beam_assessments = assess_beams(&fleet, &contacts, &beams);
+    if !(beams.is_empty() && previous.beams().is_empty()) {
+        print_line(format_beams(&fleet, &beam_assessments, &beams != previous.beams(), arguments.dry_run))?;
+    }
     let is_undialable = |pair: &[NodeId; 2]| pair.iter().all(|node| operator.get_address(*node).is_none());
     if let Some(pair) = contacts.iter().map(|contact| [contact.node_a, contact.node_b]).find(is_undialable) {
         let [name_a, name_b] = pair.map(|node| &fleet.nodes[node.index()].name);
         eprintln!("warning: {name_a:?} and {name_b:?} have no address, so they link only through discovery");
     }
     let now = Timestamp::now().as_millisecond();
-    let Some(draft) = review_plan(&operator, &fleet, &contacts, &arguments, now)? else { return Ok(()) };
+    let start_at = arguments.start.map(Timestamp::as_millisecond);
+    let mut findings = find_mistakes(&fleet, &contacts, previous.contacts(), start_at, now);
+    findings.check_beams(&fleet, &beam_assessments, previous.beams());
+    report_findings(findings, &arguments)?;
+    let Some(mut draft) = review_plan(&operator, &fleet, &contacts, &previous, &arguments, now)? else { return Ok(()) };
+    draft.beams = beams;
     if arguments.offline {
         operator.sign_plan(draft)?;
         return print_line(format!(
@@ -82,17 +103,8 @@ pub fn publish_plan(arguments: PublishArguments) -> Result<()> {
     arguments.connection.run_requests(Scope::Admin, async |client| send_plan(client, &mut operator, draft).await)
 }
 
-/// Prints what the plan would change, and what is implausible in it. Returns `None` for a dry run, which fails on neither.
-fn review_plan(
-    operator: &Operator,
-    fleet: &Fleet,
-    contacts: &[Contact],
-    arguments: &PublishArguments,
-    now: i64,
-) -> Result<Option<PlanDraft>> {
-    let previous = operator.list_contacts()?;
-    let start_at = arguments.start.map(Timestamp::as_millisecond);
-    let Findings { refusals, warnings } = find_mistakes(fleet, contacts, &previous, start_at, now);
+/// Prints what is implausible in the plan. A refusal is an error, except in a dry run or with --force.
+fn report_findings(Findings { refusals, warnings }: Findings, arguments: &PublishArguments) -> Result<()> {
     let is_refused = !(refusals.is_empty() || arguments.force);
     ensure!(
         !is_refused || arguments.dry_run,
@@ -102,6 +114,19 @@ fn review_plan(
     let label = if is_refused { "refused without --force" } else { "warning" };
     refusals.iter().for_each(|refusal| eprintln!("{label}: {refusal}"));
     warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    Ok(())
+}
+
+/// Prints what the plan would change. Returns `None` for a dry run.
+fn review_plan(
+    operator: &Operator,
+    fleet: &Fleet,
+    contacts: &[Contact],
+    previous: &ContactPlan,
+    arguments: &PublishArguments,
+    now: i64,
+) -> Result<Option<PlanDraft>> {
+    let start_at = arguments.start.map(Timestamp::as_millisecond);
     ensure!(
         contacts.iter().any(|contact| contact.end_at > now) || arguments.allow_expired || arguments.dry_run,
         "every contact has already ended; correct the times or --start, or pass --allow-expired"
@@ -124,7 +149,7 @@ fn review_plan(
         }
         result => result?,
     };
-    let comparison = compare_plans(&previous, &draft.contacts, now);
+    let comparison = compare_plans(previous.contacts(), &draft.contacts, now);
     let affected: Vec<_> =
         comparison.affected_nodes.iter().map(|node| fleet.nodes[node.index()].name.clone()).collect();
     let mut fields =
@@ -218,4 +243,34 @@ fn format_assessment(fleet: &Fleet, assessment: &Assessment, includes_tables: bo
         ("replication in two cycles", verdict),
     ]));
     Ok(sections.join("\n\n") + "\n")
+}
+
+fn format_beams(fleet: &Fleet, beams: &[BeamAssessment], is_changed: bool, includes_table: bool) -> String {
+    let change = if is_changed { "changed" } else { "unchanged" };
+    let Some(busiest) = beams.iter().min_by_key(|beam| beam.get_min_share_bps()) else {
+        return format!("\n{}", format_fields([("beams", format!("none; {change}"))]));
+    };
+    let get_name = |beam: &BeamAssessment| fleet.nodes[beam.satellite.index()].name.clone();
+    let format_coverage = |beams: &[BeamAssessment]| {
+        let contact_bytes: f64 = beams.iter().map(|beam| beam.contact_bytes).sum();
+        let carried_bytes: f64 = beams.iter().map(|beam| beam.carried_bytes).sum();
+        if contact_bytes > 0.0 { format!("{:.2}", carried_bytes / contact_bytes) } else { "none".into() }
+    };
+    let rows = beams.iter().map(|beam| {
+        [
+            get_name(beam),
+            format_beam(beam.beam),
+            beam.peak_robot_count.to_string(),
+            format_coverage(std::slice::from_ref(beam)),
+        ]
+    });
+    let table = format!("\n{}\n", format_table(["SATELLITE", "BEAM", "PEAK ROBOTS", "COVERAGE"], rows));
+    let multicast_count = beams.iter().filter(|beam| beam.beam.is_multicast).count();
+    let (share_bps, robot_count) = (busiest.get_min_share_bps(), busiest.peak_robot_count);
+    let fields = format_fields([
+        ("beams", format!("{}, of which {multicast_count} with multicast; {change}", beams.len())),
+        ("lowest beam share", format!("{share_bps} bit/s, for {robot_count} robots on {}", get_name(busiest))),
+        ("beam coverage", format_coverage(beams)),
+    ]);
+    format!("{}\n{fields}", if includes_table { &table } else { "" })
 }

@@ -61,6 +61,30 @@ fn chosen_plan_is_shown_signed_and_revised() {
 }
 
 #[test]
+fn beams_come_from_a_file_or_from_the_signed_plan() {
+    let workspace = create_workspace();
+    let command = format!("{CHOOSE} --beams beams.csv");
+    for (rows, expected) in
+        [("ann,1e6", "is a robot or station of --sites"), ("Relay 1,1e6", "have no window: \"Relay 1\"")]
+    {
+        workspace.write_file("beams.csv", format!("satellite,down_bps\n{rows}\n"));
+        workspace.assert_refused(&command, expected);
+    }
+    workspace.write_file("beams.csv", "satellite,down_bps\nrelay-3,1e6\nrelay-4,1e6\nrelay-20,1e6\n");
+    assert!(workspace.read_warnings(&command).contains("have no window: \"relay-20\""));
+    let expected = workspace.read_file("contacts.csv");
+
+    let satellites: String = (0..=20).rev().map(|index| format!("relay-{index},satellite,1e9,,\n")).collect();
+    workspace.write_file("nodes.csv", format!("{SITES}{satellites}"));
+    workspace.run_command("fleet init");
+    workspace.run_command("fleet add --from nodes.csv");
+    let start = jiff::Timestamp::now();
+    workspace.run_command(&format!("plan publish contacts.csv --beams beams.csv --start {start} --offline"));
+    assert!(workspace.run_command(&format!("{CHOOSE} --fresh")).contains("for the 2 beams of the signed plan"));
+    assert_eq!(workspace.read_file("contacts.csv"), expected);
+}
+
+#[test]
 fn bad_or_infeasible_input_names_the_row_or_the_limit() {
     let windows = format_windows(|time_s| time_s.to_string());
     for (extra_window, extra_site, options, expected) in [

@@ -3,6 +3,7 @@
 mod admission;
 mod areas;
 mod backups;
+mod beams;
 mod choice;
 mod files;
 mod footprints;
