@@ -18,6 +18,19 @@ const QUANTUM_BYTES: f64 = 1500.0;
 /// What bulk messages get of the bytes that urgent ones leave, while payloads wait too.
 const BULK_SHARE: f64 = 0.5;
 
+/// The wire bytes of one acknowledgement of the transport, which on a beam covers many packets and so some gaps.
+pub const ACK_BYTES: f64 = 72.0;
+const MIN_ACK_INTERVAL_MS: f64 = 30.0;
+pub const MAX_ACK_INTERVAL_MS: f64 = 750.0;
+/// What the acknowledgements of all uploads may take of a beam.
+const ACK_SHARE: f64 = 0.04;
+
+/// Returns how long a satellite holds the acknowledgements on each of the `link_count` links of a beam of `rate` wire bytes
+/// per millisecond.
+pub fn compute_ack_interval_ms(link_count: usize, rate: f64) -> f64 {
+    (link_count as f64 * ACK_BYTES / (ACK_SHARE * rate)).clamp(MIN_ACK_INTERVAL_MS, MAX_ACK_INTERVAL_MS)
+}
+
 /// The order in which started transfers get the beam's bytes, lowest first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Turn(pub u64);

@@ -1,8 +1,12 @@
 //! One direction of a connection, as a fluid queue: it charges for packets without simulating them one by one.
+//!
+//! It follows the time by itself, except on a beam, where it sends only in [`Transmitter::send_on_beam`].
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use bytes::Bytes;
+use cairn_core::beam::{self, BeamRequest, Turn};
 use cairn_core::driver::Transfer;
 use cairn_core::lanes::LaneBytes;
 use cairn_model::fleet::NodeId;
@@ -40,7 +44,7 @@ pub struct MessageBatch {
     pub has_headers: bool,
 }
 
-/// Bulk messages whose last byte left at `sent_s`.
+/// Messages whose last byte left at `sent_s`.
 pub struct SentMessages {
     pub batch: MessageBatch,
     pub sent_s: f64,
@@ -63,12 +67,14 @@ pub struct SentTransfer {
 
 struct QueuedTransfer {
     transfer: Transfer,
+    turn: Turn,
     start_s: Option<f64>,
     unsent_wire_bytes: f64,
 }
 
 pub struct Transmitter<'a> {
     pub connection: &'a Connection,
+    pub is_on_beam: bool,
     /// Wire bytes per second with all of the air time.
     published_rate: f64,
     /// For the packets of the opposite direction.
@@ -82,34 +88,40 @@ pub struct Transmitter<'a> {
     urgent_sent_s: f64,
     /// When the latest control message arrives. Both lanes of messages share one ordered stream.
     control_arrival_s: f64,
+    /// Used only on a beam. The unsent bytes of each include all that precedes it in its lane.
+    urgent_queue: VecDeque<QueuedMessages>,
     bulk_queue: VecDeque<QueuedMessages>,
     queue: VecDeque<QueuedTransfer>,
-    /// Complete bulk messages and transfers, for the owner to take.
-    pub sent_bulk: Vec<SentMessages>,
+    /// Complete queued messages and transfers, for the owner to take.
+    pub sent_messages: Vec<SentMessages>,
     pub sent: Vec<SentTransfer>,
     pub wire_bytes: f64,
     pub first_payload_s: Option<f64>,
 }
 
 impl<'a> Transmitter<'a> {
-    pub fn new(connection: &'a Connection, sender: NodeId) -> Self {
+    pub fn new(connection: &'a Connection, sender: NodeId, is_on_beam: bool) -> Self {
         let contact = &connection.contact;
         let [rate_bps, peer_rate_bps] =
             [sender, contact.get_peer(sender)].map(|node| contact.get_rate_bps(node) as f64);
+        // The beam pays for the handshake after the fact.
+        let unpaid_bytes = if is_on_beam { HANDSHAKE_BYTES } else { 0.0 };
         Self {
             connection,
+            is_on_beam,
             packets_per_ack: compute_packets_per_ack(peer_rate_bps, rate_bps).into(),
             published_rate: rate_bps / 8.0,
             air_time_share: if connection.contact.is_half_duplex { 0.5 } else { 1.0 },
             advanced_s: connection.open_s,
-            waiting: LaneBytes::default(),
+            waiting: LaneBytes { urgent: unpaid_bytes, ..LaneBytes::default() },
             urgent_sent_s: 0.0,
             control_arrival_s: 0.0,
+            urgent_queue: VecDeque::new(),
             bulk_queue: VecDeque::new(),
             queue: VecDeque::new(),
-            sent_bulk: Vec::new(),
+            sent_messages: Vec::new(),
             sent: Vec::new(),
-            wire_bytes: HANDSHAKE_BYTES,
+            wire_bytes: HANDSHAKE_BYTES - unpaid_bytes,
             first_payload_s: None,
         }
     }
@@ -120,7 +132,41 @@ impl<'a> Transmitter<'a> {
 
     /// Returns the wire bytes that the link carries in the `duration_s` after `now_s`.
     pub fn compute_credit_bytes(&self, now_s: f64, duration_s: f64) -> u64 {
-        (self.connection.compute_air_time_s(now_s..now_s + duration_s) * self.get_rate()).max(1.0) as u64
+        self.compute_capacity_bytes(now_s..now_s + duration_s).max(1.0) as u64
+    }
+
+    /// Returns the wire bytes that the link can carry in `period`.
+    pub fn compute_capacity_bytes(&self, period: Range<f64>) -> f64 {
+        self.connection.compute_air_time_s(period) * self.get_rate()
+    }
+
+    pub fn get_unsent_payload_bytes(&self) -> u64 {
+        (self.waiting.payload * self.get_efficiency()).ceil() as u64
+    }
+
+    /// Returns what the link to `peer` asks of its beam in `period`, unless it is cut or has nothing to send.
+    pub fn build_request(&self, peer: NodeId, period: Range<f64>) -> Option<BeamRequest> {
+        (self.waiting.sum_bytes() > 0.0 && period.start < self.connection.cut_s).then(|| BeamRequest {
+            peer,
+            waiting: self.waiting,
+            capacity_bytes: self.compute_capacity_bytes(period),
+            turn: self.queue.front().map(|queued| queued.turn).unwrap_or_default(),
+            allowed: LaneBytes::default(),
+        })
+    }
+
+    /// Sends the bytes that the beam has `allowed` in `period`.
+    pub fn send_on_beam(&mut self, period: Range<f64>, allowed: LaneBytes) {
+        let sent_s = self.connection.compute_finish_s(period.start, allowed.urgent / self.get_rate()).min(period.end);
+        self.urgent_queue.iter_mut().for_each(|queued| queued.unsent_wire_bytes -= allowed.urgent);
+        let is_drained = allowed.urgent >= self.waiting.urgent;
+        while let Some(queued) = self.urgent_queue.pop_front_if(|queued| is_drained || queued.unsent_wire_bytes <= 0.0)
+        {
+            self.sent_messages.push(SentMessages { batch: queued.batch, sent_s });
+        }
+        self.send_lanes(period.clone(), allowed, allowed);
+        self.wire_bytes += allowed.sum_bytes();
+        self.advanced_s = period.end;
     }
 
     pub fn set_air_time_share(&mut self, now_s: f64, share: f64) {
@@ -133,11 +179,31 @@ impl<'a> Transmitter<'a> {
         if now_s <= self.advanced_s {
             return;
         }
-        let (connection, from_s, rate) = (self.connection, self.advanced_s, self.get_rate());
-        let get_time_s = |used_bytes: f64| connection.compute_finish_s(from_s, used_bytes / rate).min(now_s);
-        let budget_bytes = connection.compute_air_time_s(from_s..now_s) * rate;
-        let waiting = self.waiting;
-        let allowed = waiting.divide_bytes(budget_bytes);
+        let period = std::mem::replace(&mut self.advanced_s, now_s)..now_s;
+        let budget_bytes = self.compute_capacity_bytes(period.clone());
+        if self.is_on_beam {
+            if self.waiting.sum_bytes() == 0.0 {
+                self.waiting.urgent = self.compute_keep_alive_bytes(budget_bytes);
+            }
+            return;
+        }
+        let allowed = self.waiting.divide_bytes(budget_bytes);
+        self.send_lanes(period, allowed, self.waiting);
+        let used_bytes = allowed.sum_bytes().min(budget_bytes);
+        self.wire_bytes += (used_bytes + self.compute_keep_alive_bytes(budget_bytes - used_bytes)).min(budget_bytes);
+    }
+
+    /// Returns what keeps the link open for as long as it would need to send `idle_bytes`.
+    fn compute_keep_alive_bytes(&self, idle_bytes: f64) -> f64 {
+        let idle_s = idle_bytes / self.get_rate();
+        let count = (KEEP_ALIVES_PER_IDLE_TIMEOUT * idle_s / get_idle_timeout_s(&self.connection.contact)) as u32;
+        f64::from(count) * ACK_BYTES
+    }
+
+    /// Sends `allowed` in `period`. Bytes leave in the order in which the link would send `interleaved`.
+    fn send_lanes(&mut self, period: Range<f64>, allowed: LaneBytes, interleaved: LaneBytes) {
+        let (connection, rate, waiting) = (self.connection, self.get_rate(), self.waiting);
+        let get_time_s = |used_bytes: f64| connection.compute_finish_s(period.start, used_bytes / rate).min(period.end);
         let mut bulk_bytes = 0.0;
         while allowed.bulk > 0.0
             && let Some(head) = self.bulk_queue.pop_front()
@@ -147,8 +213,8 @@ impl<'a> Transmitter<'a> {
                 self.bulk_queue.push_front(QueuedMessages { unsent_wire_bytes: bulk_bytes - allowed.bulk, ..head });
                 break;
             }
-            let sent_s = get_time_s(waiting.compute_bytes_until_bulk(bulk_bytes));
-            self.sent_bulk.push(SentMessages { batch: head.batch, sent_s });
+            let sent_s = get_time_s(interleaved.compute_bytes_until_bulk(bulk_bytes));
+            self.sent_messages.push(SentMessages { batch: head.batch, sent_s });
         }
         let mut payload_bytes = 0.0;
         let mut previous_sent_s = None;
@@ -156,7 +222,7 @@ impl<'a> Transmitter<'a> {
         while allowed.payload > 0.0
             && let Some(mut head) = self.queue.pop_front()
         {
-            let start_s = head.start_s.or(previous_sent_s).unwrap_or_else(|| get_time_s(waiting.urgent));
+            let start_s = head.start_s.or(previous_sent_s).unwrap_or_else(|| get_time_s(interleaved.urgent));
             self.first_payload_s.get_or_insert(start_s);
             payload_bytes += head.unsent_wire_bytes;
             if payload_bytes > allowed.payload && allowed.payload < waiting.payload {
@@ -164,7 +230,7 @@ impl<'a> Transmitter<'a> {
                 self.queue.push_front(head);
                 break;
             }
-            let sent_s = *previous_sent_s.insert(get_time_s(waiting.compute_bytes_until_payload(payload_bytes)));
+            let sent_s = *previous_sent_s.insert(get_time_s(interleaved.compute_bytes_until_payload(payload_bytes)));
             self.sent.push(SentTransfer { transfer: head.transfer, start_s, end_s: sent_s + connection.get_delay_s() });
         }
         // An empty lane is set to zero, so that rounding errors do not accumulate.
@@ -173,11 +239,13 @@ impl<'a> Transmitter<'a> {
             bulk: if self.bulk_queue.is_empty() { 0.0 } else { waiting.bulk - allowed.bulk },
             payload: if self.queue.is_empty() { 0.0 } else { waiting.payload - allowed.payload },
         };
-        let used_bytes = allowed.sum_bytes().min(budget_bytes);
-        let idle_s = (budget_bytes - used_bytes) / rate;
-        let keep_alive_count = (KEEP_ALIVES_PER_IDLE_TIMEOUT * idle_s / get_idle_timeout_s(&connection.contact)) as u32;
-        self.wire_bytes += (used_bytes + f64::from(keep_alive_count) * ACK_BYTES).min(budget_bytes);
-        self.advanced_s = now_s;
+    }
+
+    /// Queues messages ahead of all others of a link on a beam.
+    pub fn queue_urgent(&mut self, now_s: f64, batch: MessageBatch) {
+        self.advance_to(now_s);
+        self.waiting.urgent += self.compute_message_wire_bytes(batch.stream_bytes);
+        self.urgent_queue.push_back(QueuedMessages { batch, unsent_wire_bytes: self.waiting.urgent });
     }
 
     /// Sends messages ahead of all others. Returns when they have left: never, if the link is cut first.
@@ -194,8 +262,9 @@ impl<'a> Transmitter<'a> {
     /// need no timer.
     pub fn is_bulk_negligible(&self, now_s: f64, stream_bytes: usize) -> bool {
         let air_time_s = self.compute_message_wire_bytes(stream_bytes) / self.get_rate();
-        self.bulk_queue.is_empty()
-            && self.sent_bulk.is_empty()
+        !self.is_on_beam
+            && self.bulk_queue.is_empty()
+            && self.sent_messages.is_empty()
             && self.connection.compute_finish_s(self.urgent_sent_s.max(now_s), air_time_s) < now_s + BULK_BATCH_S
     }
 
@@ -225,11 +294,11 @@ impl<'a> Transmitter<'a> {
     }
 
     /// Queues `transfer`, preceded by a frame of `frame_bytes`.
-    pub fn send_transfer(&mut self, now_s: f64, transfer: Transfer, frame_bytes: usize) {
+    pub fn send_transfer(&mut self, now_s: f64, transfer: Transfer, turn: Turn, frame_bytes: usize) {
         self.advance_to(now_s);
         let unsent_wire_bytes = (frame_bytes + transfer.range.len()) as f64 / self.get_efficiency();
         self.waiting.payload += unsent_wire_bytes;
-        self.queue.push_back(QueuedTransfer { transfer, start_s: None, unsent_wire_bytes });
+        self.queue.push_back(QueuedTransfer { transfer, turn, start_s: None, unsent_wire_bytes });
     }
 
     /// Acknowledges `stream_bytes` that the opposite direction delivered over `duration_s`.
@@ -241,6 +310,14 @@ impl<'a> Transmitter<'a> {
         let loss_count = packet_count * f64::from(self.connection.contact.loss);
         let ack_bytes = ((packet_count / self.packets_per_ack).max(timer_count).max(1.0) + loss_count) * ACK_BYTES;
         self.waiting.urgent += ack_bytes.min(MAX_ACK_BACKLOG_S * self.get_rate() - self.waiting.urgent).max(0.0);
+    }
+
+    /// The same on a beam, where the satellite holds its ACKs for `interval_s`.
+    pub fn send_held_acks(&mut self, now_s: f64, duration_s: f64, interval_s: f64) {
+        // Those ACKs have kept the link open meanwhile.
+        self.advance_to(now_s - duration_s);
+        self.advanced_s = self.advanced_s.max(now_s);
+        self.waiting.urgent += (duration_s / interval_s).max(1.0) * beam::ACK_BYTES;
     }
 
     /// Returns when the queued transfers are complete, leaving out a long last one unless it is the only one.
@@ -265,7 +342,7 @@ impl<'a> Transmitter<'a> {
     /// Advances to the cut, and returns the whole chunks that arrived of the transfer that it interrupted.
     pub fn cut_link(&mut self) -> Option<SentTransfer> {
         self.advance_to(self.connection.cut_s);
-        let QueuedTransfer { mut transfer, start_s, unsent_wire_bytes } = self.queue.drain(..).next()?;
+        let QueuedTransfer { mut transfer, start_s, unsent_wire_bytes, .. } = self.queue.drain(..).next()?;
         let unsent_bytes = (unsent_wire_bytes * self.get_efficiency()).ceil() as u32;
         transfer.range.end = transfer.range.end.saturating_sub(unsent_bytes) / CHUNK_BYTES * CHUNK_BYTES;
         let end_s = self.connection.cut_s + self.connection.get_delay_s();

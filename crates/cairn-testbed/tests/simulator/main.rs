@@ -1,6 +1,7 @@
 //! Tests of the simulator, on the real state machine and small in-memory scenarios.
 
 mod backpressure;
+mod beams;
 mod caveats;
 mod claims;
 mod contract;

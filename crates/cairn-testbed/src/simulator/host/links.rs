@@ -1,9 +1,13 @@
 //! A host's end of its links. Each end owns the direction in which it sends.
 
+use std::ops::Range;
+
 use anyhow::{Result, ensure};
 use bytes::Bytes;
+use cairn_core::beam::{Turn, compute_ack_interval_ms};
 use cairn_core::driver::{Event, MIN_AIR_TIME_SHARE, Transfer};
 use cairn_core::inspection::decode_forecast;
+use cairn_core::lanes::LaneBytes;
 use cairn_model::alias::AliasSet;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::frame::{get_frame_bytes, validate_range};
@@ -65,7 +69,11 @@ pub struct Link<'a> {
     pub discarded: AliasSet,
 }
 
-impl Link<'_> {
+impl<'a> Link<'a> {
+    pub fn transmitter(&self) -> &Transmitter<'a> {
+        &self.transmitter
+    }
+
     pub fn get_connection(&self) -> &Connection {
         self.transmitter.connection
     }
@@ -86,7 +94,8 @@ impl Link<'_> {
 impl<'a> Host<'a> {
     pub(super) fn open_link(&mut self, connection: &'a Connection) {
         let peer = connection.contact.get_peer(self.id);
-        let transmitter = Transmitter::new(connection, self.id);
+        let is_on_beam = self.environment.scenario.find_beam(self.id, peer).is_some();
+        let transmitter = Transmitter::new(connection, self.id, is_on_beam);
         let link = Link {
             transmitter,
             has_transfers: false,
@@ -100,6 +109,7 @@ impl<'a> Host<'a> {
             self.pass_event(Event::LinkClosed { peer });
         }
         self.link_opened_s = self.now_s;
+        self.activate_beam_link(peer);
         self.recorder.record_link_opened(connection.contact_index);
         self.pass_event(Event::LinkOpened { peer });
         self.schedule_tick();
@@ -111,15 +121,14 @@ impl<'a> Host<'a> {
         self.actions.shrink_to_fit();
         let Some(Link { transmitter, .. }) = self.find_link(connection) else { return };
         let interrupted = transmitter.cut_link();
-        let sent = std::mem::take(&mut transmitter.sent);
-        let sent_bulk = std::mem::take(&mut transmitter.sent_bulk);
         let (wire_bytes, first_payload_s) = (transmitter.wire_bytes, transmitter.first_payload_s);
         self.recorder.record_wire_bytes(connection.contact_index, self.id, wire_bytes as u64);
         if let Some(time_s) = first_payload_s {
             self.recorder.record_first_payload(connection.contact_index, self.id, time_s);
         }
-        self.deliver_transfers(connection, sent);
-        sent_bulk.into_iter().for_each(|messages| self.deliver_messages(connection, messages));
+        let peer = connection.contact.get_peer(self.id);
+        self.deliver_sent(peer);
+        self.activate_beam_link(peer);
         let timeout_s = self.now_s + connection.get_delay_s() + get_idle_timeout_s(&connection.contact);
         self.link_inputs.push(timeout_s, (connection, LinkInput::IdleTimeout));
         if let Some(prefix) = interrupted {
@@ -135,11 +144,11 @@ impl<'a> Host<'a> {
         let (peer, now_s) = (connection.contact.get_peer(self.id), self.now_s);
         match (input, self.find_link(connection)) {
             (LinkInput::Transfers(batch), link) => {
-                if let Some(link) = link {
+                if link.is_some() {
                     let stream_bytes = batch.iter().map(|sent| sent.transfer.range.len()).sum();
                     let duration_s =
                         batch.iter().map(|sent| sent.end_s - sent.start_s - connection.get_delay_s()).sum();
-                    link.transmitter.send_acks(now_s, stream_bytes, duration_s);
+                    self.send_acks(peer, stream_bytes, duration_s);
                 }
                 self.write_transfers(connection, None, batch);
             }
@@ -147,8 +156,8 @@ impl<'a> Host<'a> {
                 self.write_transfers(connection, Some(StorageClass::Cache), vec![*prefix])
             }
             (_, None) => {}
-            (LinkInput::Messages(batch), Some(link)) => {
-                link.transmitter.send_acks(now_s, batch.stream_bytes, 0.0);
+            (LinkInput::Messages(batch), Some(_)) => {
+                self.send_acks(peer, batch.stream_bytes, 0.0);
                 self.faults.has_heard_peer = true;
                 for bytes in batch.messages {
                     self.plant_message_defect(&bytes);
@@ -172,6 +181,33 @@ impl<'a> Host<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Acknowledges `stream_bytes` that `peer` delivered over `duration_s`.
+    fn send_acks(&mut self, peer: NodeId, stream_bytes: usize, duration_s: f64) {
+        let link_count = self.links.len();
+        let Some(Link { transmitter, .. }) = self.links.get_mut(&peer) else { return };
+        match &mut self.beam {
+            Some(beam) if transmitter.is_on_beam => {
+                let interval_s = compute_ack_interval_ms(link_count, beam.rate() / 1000.0) / 1000.0;
+                transmitter.send_held_acks(self.now_s, duration_s, interval_s);
+                beam.activate_link(peer);
+            }
+            _ => transmitter.send_acks(self.now_s, stream_bytes, duration_s),
+        }
+    }
+
+    /// Returns whether the link to `peer` is on the beam, which then serves it at its next tick.
+    fn activate_beam_link(&mut self, peer: NodeId) -> bool {
+        let is_on_beam = || self.links.get(&peer).is_some_and(|link| link.transmitter.is_on_beam);
+        self.beam.as_mut().filter(|_| is_on_beam()).map(|beam| beam.activate_link(peer)).is_some()
+    }
+
+    /// Sends the bytes that the beam has `allowed` the link to `peer` in `period`.
+    pub(super) fn send_on_beam(&mut self, peer: NodeId, period: Range<f64>, allowed: LaneBytes) {
+        self.links.entry(peer).and_modify(|link| link.transmitter.send_on_beam(period, allowed));
+        self.deliver_sent(peer);
+        self.contend_for_air_time(peer);
     }
 
     /// Sends the message of an [`cairn_core::driver::Action::SendHeaders`].
@@ -223,6 +259,9 @@ impl<'a> Host<'a> {
         if is_bulk && !transmitter.is_bulk_negligible(now_s, batch.stream_bytes) {
             transmitter.send_bulk(now_s, batch);
             self.set_link_timer(receiver);
+        } else if transmitter.is_on_beam {
+            transmitter.queue_urgent(now_s, batch);
+            self.activate_beam_link(receiver);
         } else {
             let sent_s = transmitter.send_urgent(now_s, batch.stream_bytes);
             self.deliver_messages(connection, SentMessages { batch, sent_s });
@@ -241,6 +280,10 @@ impl<'a> Host<'a> {
 
     pub(super) fn resume_transfers(&mut self, peer: NodeId) -> Result<()> {
         let Some(link) = self.find_working_link(peer) else { return Ok(()) };
+        if link.transmitter.is_on_beam {
+            self.beam.iter_mut().for_each(|beam| beam.resume_polling());
+            return Ok(());
+        }
         link.has_transfers = true;
         if link.transmitter.has_payload() { Ok(()) } else { self.service_link(peer) }
     }
@@ -263,10 +306,7 @@ impl<'a> Host<'a> {
         let now_s = self.now_s;
         let Some(Link { transmitter, .. }) = self.find_working_link(peer) else { return Ok(()) };
         transmitter.advance_to(now_s);
-        let (connection, sent) = (transmitter.connection, std::mem::take(&mut transmitter.sent));
-        let sent_bulk = std::mem::take(&mut transmitter.sent_bulk);
-        self.deliver_transfers(connection, sent);
-        sent_bulk.into_iter().for_each(|messages| self.deliver_messages(connection, messages));
+        self.deliver_sent(peer);
         let Some(link) = self.links.get_mut(&peer) else { return Ok(()) };
         link.timer_s = None;
         if !link.transmitter.has_payload() && link.has_transfers && link.next_poll_s <= now_s {
@@ -274,6 +314,14 @@ impl<'a> Host<'a> {
         }
         self.set_link_timer(peer);
         Ok(())
+    }
+
+    fn deliver_sent(&mut self, peer: NodeId) {
+        let Some(Link { transmitter, .. }) = self.links.get_mut(&peer) else { return };
+        let (connection, sent) = (transmitter.connection, std::mem::take(&mut transmitter.sent));
+        let sent_messages = std::mem::take(&mut transmitter.sent_messages);
+        self.deliver_transfers(connection, sent);
+        sent_messages.into_iter().for_each(|messages| self.deliver_messages(connection, messages));
     }
 
     /// With free access, a direction takes the air time that the other leaves, and half of it if both have a backlog.
@@ -293,6 +341,9 @@ impl<'a> Host<'a> {
     /// Moves the link's timer forward to when it next needs [`Self::service_link`].
     fn set_link_timer(&mut self, peer: NodeId) {
         self.contend_for_air_time(peer);
+        if self.activate_beam_link(peer) {
+            return;
+        }
         let Some(link) = self.links.get_mut(&peer) else { return };
         let transmitter = &link.transmitter;
         let payload_s = match !transmitter.has_payload() && link.has_transfers {
@@ -308,34 +359,46 @@ impl<'a> Host<'a> {
 
     fn poll_transfers(&mut self, peer: NodeId) -> Result<()> {
         let (Some(node), Some(link)) = (&mut self.node, self.links.get_mut(&peer)) else { return Ok(()) };
-        let (contact, mut transfers) = (link.transmitter.connection.contact_index, Vec::new());
+        let mut transfers = Vec::new();
         let credit_bytes = link.transmitter.compute_credit_bytes(self.now_s, CREDIT_S);
         node.poll_transfers(self.clock, peer, credit_bytes, 0, &mut transfers);
         self.needs_poll = true;
         if transfers.is_empty() {
             (link.has_transfers, link.next_poll_s) = (false, self.now_s + REPOLL_DELAY_S);
         }
-        self.summary.traffic[self.environment.scenario.get_role(peer) as usize].transfer_count +=
-            transfers.len() as u64;
         if self.has_defect(Defect::ReverseSendOrder) {
             transfers.reverse();
         }
-        for transfer in transfers {
-            let Transfer { item, range, .. } = &transfer;
-            validate_range(range, item.size_bytes)?;
-            let observation = get_observation_index(item);
-            if !self.verify_payload(item) || self.store.count_held_bytes(observation, range) < range.end - range.start {
-                self.summary.failed_read_count += 1;
-                self.pass_event(Event::TransferFailed { peer, transfer });
-                continue;
-            }
-            self.recorder.record_departure(Departure::new(contact, observation, self.now_s, self.clock, &transfer));
-            let frame_bytes = self.compute_frame_bytes(item);
+        transfers.into_iter().try_for_each(|transfer| self.start_transfer(peer, transfer, Turn::default()))
+    }
+
+    /// Reads the polled `transfer`, and queues it on the link to `peer`.
+    pub(super) fn start_transfer(&mut self, peer: NodeId, transfer: Transfer, turn: Turn) -> Result<()> {
+        if self.read_transfer(peer, &transfer)? {
+            let frame_bytes = self.compute_frame_bytes(&transfer.item);
             if let Some(link) = self.links.get_mut(&peer) {
-                link.transmitter.send_transfer(self.now_s, transfer, frame_bytes);
+                link.transmitter.send_transfer(self.now_s, transfer, turn, frame_bytes);
             }
         }
         Ok(())
+    }
+
+    /// Records the departure of the polled `transfer` to `peer`. Returns false, and tells the node, if its read fails.
+    fn read_transfer(&mut self, peer: NodeId, transfer: &Transfer) -> Result<bool> {
+        let Some(contact) = self.links.get(&peer).map(|link| link.get_connection().contact_index) else {
+            return Ok(false);
+        };
+        self.summary.traffic[self.environment.scenario.get_role(peer) as usize].transfer_count += 1;
+        let Transfer { item, range, .. } = transfer;
+        validate_range(range, item.size_bytes)?;
+        let observation = get_observation_index(item);
+        if !self.verify_payload(item) || self.store.count_held_bytes(observation, range) < range.end - range.start {
+            self.summary.failed_read_count += 1;
+            self.pass_event(Event::TransferFailed { peer, transfer: transfer.clone() });
+            return Ok(false);
+        }
+        self.recorder.record_departure(Departure::new(contact, observation, self.now_s, self.clock, transfer));
+        Ok(true)
     }
 
     fn compute_frame_bytes(&self, item: &Item) -> usize {

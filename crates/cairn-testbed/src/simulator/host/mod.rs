@@ -1,5 +1,6 @@
 //! One simulated machine: the driver of a [`Node`], as [`cairn_core::driver`] defines it.
 
+mod beam;
 mod client;
 mod defects;
 mod disk;
@@ -27,6 +28,7 @@ use rand_chacha::ChaCha8Rng;
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
+use self::beam::BeamDriver;
 use self::disk::DiskOperation;
 use self::faults::FaultState;
 use self::links::{Link, LinkInput, PendingMessages};
@@ -91,6 +93,7 @@ pub struct Host<'a> {
     tick_s: f64,
     planned_events: TimeQueue<PlannedEvent<'a>>,
     links: FxHashMap<NodeId, Link<'a>>,
+    beam: Option<Box<BeamDriver>>,
     link_opened_s: f64,
     link_cut_s: f64,
     pending_messages: Option<PendingMessages>,
@@ -132,6 +135,7 @@ pub fn create_hosts<'a>(
         tick_s: 0.0,
         planned_events: planned_events.into(),
         links: FxHashMap::default(),
+        beam: scenario.beams.get(&id).map(|beam| Box::new(BeamDriver::new(beam))),
         link_opened_s: 0.0,
         link_cut_s: 0.0,
         pending_messages: None,
@@ -213,7 +217,8 @@ impl<'a> Host<'a> {
         self.next_s = self.planned_events.get_next_s();
         if self.is_running() {
             let input_s = self.link_inputs.get_next_s().min(self.disk_operations.get_next_s());
-            self.next_s = self.next_s.min(input_s).min(self.tick_s);
+            let beam_s = self.beam.as_ref().map_or(f64::INFINITY, |beam| beam.get_next_s().max(self.now_s));
+            self.next_s = self.next_s.min(input_s).min(self.tick_s).min(beam_s);
         }
         Ok(())
     }
@@ -271,6 +276,12 @@ impl<'a> Host<'a> {
             self.schedule_tick();
         }
         self.check_receipts();
+        self.perform_actions()?;
+        self.service_beam()?;
+        self.perform_actions()
+    }
+
+    fn perform_actions(&mut self) -> Result<()> {
         let mut actions = std::mem::take(&mut self.actions);
         while std::mem::take(&mut self.needs_poll)
             && let Some(node) = &mut self.node
