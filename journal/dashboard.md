@@ -29,6 +29,23 @@ A long backlog will make that worse, and was not measured.
 The first request computes every area's cells: 1.4 s for the valleys, but about 15 s for 322 real watersheds. During that time
 every area was grey, which reads as "never observed", so the legend now says that coverage is loading.
 
+## What is unsurveyed
+
+A valley with one new scan of 0.1% of its ground had the freshest colour. The default colour is now the scanned share, and a table has every area.
+
+| Source of the shares | |
+| --- | --- |
+| The page queries each area | 1,200 requests a sweep, which compete with robots' queries for their slots. Not built. |
+| A table of shares in the index | A write on the ingest path, and a second definition of coverage. Not built. |
+| **The node runs the query's own code with `limit: 0`, for 250 ms a request** | It counts as a listing, and cannot disagree with a query. Chosen. |
+
+We considered one colour for both, with the share as its opacity. But with the whole survey in view an area is only its outline, so the two are a choice.
+An area whose share has not arrived is hollow, because the colour of its age would be the same fault.
+
+At 1280 by 720 the coverage of nine default kinds filled the answer's panel. Kinds of scans of which nothing is known now share a line, and an open answer takes both rows of a low screen.
+That hides two columns of the nodes, and a reload now keeps the query, so the answer needed a button that closes it.
+Footprints are targets of the pointer only during a click, so that they hide no tooltip. The schedule had only 2.5 hours of the plan; it now adds each node's first later pass, and not a week of contacts.
+
 ## What the screenshots showed
 
 - With the whole survey in view, a valley is about four pixels long, and a robot's marker hid exactly the valleys that had

@@ -194,7 +194,7 @@ def test_a_station_names_troubled_robots_and_skips_revoked_satellites(page: Page
     expect(page.locator("#warnings")).to_contain_text("storage is full or nearly full on: rover")
     expect(page.locator("#figures")).to_contain_text("1,200 missing, about 10 min left")
     expect(page.locator("#map-robots .revoked")).to_have_text(FORMULA_ROBOT)
-    expect(page.locator("#nodes tr[data-key=rover]")).to_contain_text("none for")
+    expect(page.locator("#nodes tr[data-key=rover]")).to_contain_text("none planned")
 
 
 def test_a_new_area_does_not_move_the_map(page: Page, station: Endpoint) -> None:

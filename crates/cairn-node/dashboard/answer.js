@@ -20,10 +20,17 @@ import { AgeLabel } from "./poll.js";
 import { formatProperties, parseHeaders } from "./properties.js";
 
 /** Both apply to each of an answer's two lists. */
-const MAX_ROW_COUNT = 100;
+const PAGE_ROW_COUNT = 100;
 const MAX_DRAWN_COUNT = 3000;
 const SHORT_ID_LENGTH = 12;
 const OBSERVATION_TITLES = ["Captured (UTC)", "Source", "Kind", "Value", "Payload"];
+
+const QUERY_KEY = "cairn-query";
+
+/** @returns {Query | null} The query that this tab had open last. */
+export function readOpenQuery() {
+  return JSON.parse(sessionStorage.getItem(QUERY_KEY) ?? "null");
+}
 
 export class AnswerPanel {
   #map;
@@ -37,6 +44,10 @@ export class AnswerPanel {
   #open;
   /** The observation whose details are shown. */
   #selectedId = "";
+  /** The lists show only this kind, unless it is empty. The map shows all. */
+  #listedKind = "";
+  /** @type {Map<string, number>} By the id of a list. */
+  #pageIndexes = new Map();
   /** Refreshes are numbered, so that a slow one never replaces the result of a later one. */
   #startedRefreshNumber = 0;
   #drawnRefreshNumber = 0;
@@ -60,7 +71,7 @@ export class AnswerPanel {
         {},
         createButton(name, "Query this area", () => handleChoice(name)),
       );
-    const choices = createElement("ul", {}, ...names.slice(0, MAX_ROW_COUNT).map(createChoice));
+    const choices = createElement("ul", {}, ...names.slice(0, PAGE_ROW_COUNT).map(createChoice));
     drawPanel(text, `${formatCount(names.length)} areas match:`, choices);
   }
 
@@ -72,6 +83,7 @@ export class AnswerPanel {
     const open = { title, query };
     this.#closeQuery();
     this.#open = open;
+    sessionStorage.setItem(QUERY_KEY, JSON.stringify(query));
     this.#map.selectGround(query);
     drawPanel(title, "Querying…");
     try {
@@ -81,9 +93,16 @@ export class AnswerPanel {
     }
   }
 
+  clearPanel() {
+    this.#closeQuery();
+    findElement("#answer").replaceChildren();
+  }
+
   #closeQuery() {
     this.#open = undefined;
-    this.#selectedId = "";
+    sessionStorage.removeItem(QUERY_KEY);
+    this.#selectedId = this.#listedKind = "";
+    this.#pageIndexes.clear();
     this.#ageLabel.setRequestTime();
     this.#map.selectGround({ area: "" });
     this.#map.drawObservations([], "");
@@ -115,6 +134,45 @@ export class AnswerPanel {
     }
   }
 
+  /**
+   * Shows the observation's details, on the page of its list that has it.
+   * @param {string} id
+   */
+  selectObservation(id) {
+    const { features = [], pending = [] } = this.#open?.answer ?? {};
+    for (const [listId, entries] of Object.entries({ "on-board": features, pending })) {
+      const headers = entries.map((entry) => entry.properties);
+      const header = headers.find((header) => header.id === id);
+      if (!header) continue;
+      if (header.kind !== this.#listedKind) this.#listedKind = "";
+      this.#pageIndexes.set(listId, Math.floor(this.#filterByKind(headers).indexOf(header) / PAGE_ROW_COUNT));
+    }
+    this.#selectedId = id;
+    this.#drawAnswer();
+    document.querySelector("#answer tbody.selected")?.scrollIntoView({ block: "nearest" });
+  }
+
+  /**
+   * @template {{kind: string}} T
+   * @param {T[]} entries
+   */
+  #filterByKind(entries) {
+    return entries.filter(({ kind }) => !this.#listedKind || kind === this.#listedKind);
+  }
+
+  /** @param {string[]} kinds */
+  #createKindFilter(kinds) {
+    const buttons = ["", ...kinds].map((kind) => {
+      const button = createButton(kind || "All kinds", "List only these; the map still shows all", () => {
+        this.#listedKind = kind;
+        this.#pageIndexes.clear();
+        this.#drawAnswer();
+      });
+      return Object.assign(button, { ariaPressed: String(kind === this.#listedKind) });
+    });
+    return kinds.length > 1 || this.#listedKind ? createElement("p", { id: "kind-filter" }, ...buttons) : "";
+  }
+
   #drawAnswer() {
     if (!this.#open?.answer) return;
     const { coverage, features, pending } = this.#open.answer;
@@ -125,7 +183,9 @@ export class AnswerPanel {
     const linked = observations.filter((observation) => observation.id === linkedId);
     // A header does not say whether it is retracted, so only one that is superseded can be drawn without the answer.
     const hiddenId = unlisted && !unlisted.superseded_by?.length ? unlisted.id : undefined;
-    const kinds = Object.values(coverage);
+    const allKinds = Object.entries(coverage).map(([kind, figures]) => ({ ...figures, kind }));
+    const presentKinds = allKinds.filter((kind) => kind.observation_count + kind.pending_count > 0);
+    const kinds = this.#filterByKind(allKinds);
     const onBoardCount = kinds.reduce((sum, kind) => sum + kind.observation_count, 0);
     const pendingCount = kinds.reduce((sum, kind) => sum + kind.pending_count, 0);
     drawPanel(
@@ -135,8 +195,9 @@ export class AnswerPanel {
         ? createElement("p", { id: "linked", class: "warning" }, `This node does not hold the payload of ${linkedId}.`)
         : this.#createList("linked", "Linked by a correction", linked, 1),
       hiddenId ? createWarning("The linked observation is not drawn: it is retracted, or outside this answer.") : "",
-      this.#createList("pending", "Known, without their payloads", headers, pendingCount),
-      this.#createList("on-board", "On board, most useful first", onBoard, onBoardCount),
+      this.#createKindFilter(presentKinds.map(({ kind }) => kind)),
+      this.#createList("pending", "Known, without their payloads", this.#filterByKind(headers), pendingCount),
+      this.#createList("on-board", "On board, most useful first", this.#filterByKind(onBoard), onBoardCount),
     );
     const drawn = observations.filter((observation) => observation.id !== hiddenId);
     this.#map.drawObservations(drawn, this.#selectedId);
@@ -180,13 +241,29 @@ export class AnswerPanel {
    * @param {number} totalCount
    */
   #createList(id, title, observations, totalCount) {
-    const listed = observations.slice(0, MAX_ROW_COUNT);
-    if (listed.length === 0) return "";
+    if (observations.length === 0) return "";
+    const pageCount = Math.ceil(observations.length / PAGE_ROW_COUNT);
+    const pageIndex = Math.min(this.#pageIndexes.get(id) ?? 0, pageCount - 1);
+    const listed = observations.slice(pageIndex * PAGE_ROW_COUNT, (pageIndex + 1) * PAGE_ROW_COUNT);
+    const createPageButton = (/** @type {string} */ text, /** @type {number} */ index) => {
+      const button = createButton(text, `${text} page`, () => {
+        this.#pageIndexes.set(id, index);
+        this.#drawAnswer();
+      });
+      return Object.assign(button, { disabled: index < 0 || index >= pageCount });
+    };
+    const pager = createElement(
+      "span",
+      { class: "pager" },
+      createPageButton("Previous", pageIndex - 1),
+      ` ${pageIndex + 1} of ${pageCount} `,
+      createPageButton("Next", pageIndex + 1),
+    );
     const count = listed.length < totalCount ? `${listed.length} of ${formatCount(totalCount)}` : listed.length;
     return createElement(
       "table",
       { id, "data-key": id },
-      createElement("caption", {}, `${title}: ${count}`),
+      createElement("caption", {}, `${title}: ${count}`, pageCount > 1 ? pager : ""),
       createHeaderRow(OBSERVATION_TITLES),
       ...listed.map((observation) => this.#createObservationRows(observation)),
     );
@@ -219,7 +296,7 @@ export class AnswerPanel {
     ];
     return createElement(
       "tbody",
-      { "data-key": id },
+      { "data-key": id, class: isSelected ? "selected" : "" },
       createRow(OBSERVATION_TITLES, [timeButton, source, kind, value.toFixed(1), payload]),
       notes.length > 0 ? createElement("tr", { class: "notes" }, createElement("td", { colspan: 5 }, ...notes)) : "",
     );

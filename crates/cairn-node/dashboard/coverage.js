@@ -10,6 +10,10 @@ const TITLES = ["Kind", "Covered", "On board", "Pending", "Newest", "Known as of
 export function createCoverageSummary(answer) {
   const { answered_at, catching_up, coverage, estimated_recall, truncated } = answer;
   const kinds = Object.entries(coverage);
+  // A fleet has many kinds of scans, and most ground has few of them. A kind of hazards keeps its row, for its claim.
+  const emptyKinds = kinds.filter(
+    ([, { distinct, observation_count, known }]) => !distinct && observation_count + known.size_bytes === 0,
+  );
   return createElement(
     "div",
     { id: "completeness" },
@@ -24,11 +28,16 @@ export function createCoverageSummary(answer) {
       "table",
       { id: "coverage" },
       createHeaderRow(TITLES),
-      ...kinds.map(([kind, figures]) =>
-        createElement("tbody", {}, createCoverageRow(kind, figures, answered_at), createMissingRow(figures)),
-      ),
+      ...kinds
+        .filter((entry) => !emptyKinds.includes(entry))
+        .map(([kind, figures]) =>
+          createElement("tbody", {}, createCoverageRow(kind, figures, answered_at), createMissingRow(figures)),
+        ),
     ),
     ...describeHistoryLimits(kinds).map(createWarning),
+    emptyKinds.length > 0
+      ? createElement("p", { class: "muted" }, `None known: ${emptyKinds.map(([kind]) => kind).join(", ")}.`)
+      : "",
     createElement("p", { class: "muted" }, "Ground that no scan covers is unknown, not safe."),
   );
 }

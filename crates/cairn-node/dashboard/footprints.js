@@ -89,7 +89,8 @@ export function createFootprints(observations, selectedId, projection) {
   const sorted = observations.toSorted((a, b) => getLayer(a) - getLayer(b) || b.radius_m - a.radius_m);
   return sorted.flatMap((observation) => {
     const shapes = createFootprint(observation, projection);
-    for (const { classList } of shapes) {
+    for (const { classList, dataset } of shapes) {
+      dataset.id = observation.id;
       classList.add(classifyObservation(observation));
       classList.toggle("pending", observation.isPending);
       classList.toggle("selected", observation.id === selectedId);

@@ -1,8 +1,9 @@
-// Signs in, polls the node, and connects the map, the node table and the query panel.
+// Signs in, polls the node, and connects the map, the tables and the query panel.
 
 /** @import { FleetNode, Query } from "./types.d.ts" */
-import { AnswerPanel } from "./answer.js";
+import { AnswerPanel, readOpenQuery } from "./answer.js";
 import { fetchJson, hasToken } from "./api.js";
+import { AreaTable } from "./areas.js";
 import { createElement, findElement, findInput } from "./dom.js";
 import { refreshIntents } from "./intents.js";
 import { FleetMap } from "./map.js";
@@ -16,9 +17,14 @@ const STATUS_TIMING = { overdueMs: 4000, maxDelayMs: 2000 };
 /** The first coverage of a large survey takes about 15 s. */
 const DATA_TIMING = { overdueMs: 30_000 };
 
-const map = new FleetMap(queryArea);
+/** The areas come in pages, and each evaluates its queries. */
+const SURVEY_TIMING = { overdueMs: 300_000, maxDelayMs: 600_000 };
+
+const map = new FleetMap(queryArea, (id) => panel.selectObservation(id));
 const panel = new AnswerPanel(map);
 const table = new NodeTable((name) => map.selectRobot(name));
+const areaTable = new AreaTable(zoomToArea, (surveys) => map.drawSurveys(surveys));
+const areaAge = new AgeLabel("#area-age");
 const fleetAge = new AgeLabel("#fleet-age");
 const areaInput = findInput("#area-name");
 /** @type {FleetNode[] | undefined} */
@@ -29,24 +35,36 @@ let areaNames = [];
 let drawnManifestNumber;
 let drawnAreaDigest = "";
 
-/**
- * @param {string} title
- * @param {Query} query
- */
-function openQuery(title, query) {
+/** @param {Query} query */
+function openQuery(query) {
   resetAnswerDelay();
-  panel.openQuery(title, query);
+  panel.openQuery("area" in query ? query.area : "The outlined ground", query);
 }
 
 /** @param {string} name */
 function queryArea(name) {
   areaInput.value = name;
-  openQuery(name, { area: name });
+  openQuery({ area: name });
+}
+
+/** @param {string} name */
+function zoomToArea(name) {
+  map.zoomToGround({ area: name });
+  queryArea(name);
+}
+
+/** Opens the query that was open before a reload. */
+function restoreQuery() {
+  const query = readOpenQuery();
+  if (!query) return;
+  map.zoomToGround(query);
+  if ("area" in query) queryArea(query.area);
+  else openQuery(query);
 }
 
 function queryView() {
   areaInput.value = "";
-  openQuery("The outlined ground", { geometry: map.getViewPolygon() });
+  openQuery({ geometry: map.getViewPolygon() });
 }
 
 /** @param {string} text An area's name in any letter case, a part of a name, or "latitude, longitude". */
@@ -61,8 +79,7 @@ function searchMap(text) {
   } else if (!name && matches.length > 1) {
     panel.offerAreas(text, matches, searchMap);
   } else {
-    map.zoomToArea(name ?? text);
-    queryArea(name ?? text);
+    zoomToArea(name ?? text);
   }
 }
 
@@ -79,7 +96,9 @@ async function refreshAreas(nodes) {
   const { features } = await fetchJson("areas");
   areaNames = features.map((area) => area.properties.name);
   findElement("#area-names").replaceChildren(...areaNames.map((value) => createElement("option", { value })));
-  return map.drawAreas(features, nodes);
+  const hasPositions = map.drawAreas(features, nodes);
+  areaTable.setNames(areaNames);
+  return hasPositions;
 }
 
 async function refreshFleet() {
@@ -89,6 +108,7 @@ async function refreshFleet() {
     fetchJson("fleet"),
     fetchJson("schedule"),
   ]);
+  const isFirstRefresh = !fleetNodes;
   fleetNodes = nodes;
   findElement("main").hidden = !hasToken();
   drawSummary(status, nodes);
@@ -98,6 +118,7 @@ async function refreshFleet() {
     drawnManifestNumber = status.manifest_number;
   }
   map.drawRobots(nodes, status.time);
+  if (isFirstRefresh) restoreQuery();
   if (status.role === "robot") await refreshIntents();
   const coverage = await fetchJson("coverage");
   // The number of a manifest changes with its first page, and its areas may arrive later.
@@ -105,16 +126,34 @@ async function refreshFleet() {
     await refreshAreas(nodes);
     map.drawRobots(nodes, status.time);
     drawnAreaDigest = coverage.area_digest;
+    resetSurveyDelay();
   }
   map.drawCoverage(coverage, status.time);
 }
 
+async function refreshSurveys() {
+  const requestedAtMs = Date.now();
+  await areaTable.refreshSurveys();
+  areaAge.setRequestTime(requestedAtMs);
+}
+
+/** @param {Element} selectedTab */
+function showTable(selectedTab) {
+  for (const tab of findElement("#table-tabs").children) {
+    tab.ariaPressed = String(tab === selectedTab);
+    findElement(`#${tab.getAttribute("aria-controls")}`).hidden = tab !== selectedTab;
+  }
+}
+
+for (const tab of findElement("#table-tabs").children) tab.addEventListener("click", () => showTable(tab));
 findElement("#area-form").onsubmit = (event) => {
   event.preventDefault();
   searchMap(areaInput.value.trim());
 };
+findElement("#area-form").onreset = () => panel.clearPanel();
 findElement("#query-view").onclick = queryView;
 startSession();
 pollNode("its status", refreshStatus, STATUS_TIMING);
 pollNode("the fleet", refreshFleet, DATA_TIMING);
+const resetSurveyDelay = pollNode("the areas' coverage", refreshSurveys, SURVEY_TIMING);
 const resetAnswerDelay = pollNode("the answer", () => panel.refreshAnswer(), DATA_TIMING);

@@ -3,7 +3,7 @@
 // Map units are kilometres in an equirectangular projection around the survey's centre, with y growing southwards.
 // The view rescales x, so that shapes and distances are true at the latitude of its own centre.
 
-/** @import { Area, Coverage, FleetNode, Observation, Point, Query } from "./types.d.ts" */
+/** @import { Area, AreaSurvey, Coverage, FleetNode, Observation, Point, Query } from "./types.d.ts" */
 import { createElement, createShape, findElement } from "./dom.js";
 import { computeBounds, createFootprints, FOOTPRINT_CLASSES, formatRings } from "./footprints.js";
 import { computeAgeS, formatDateTime } from "./format.js";
@@ -26,6 +26,13 @@ const AGE_CLASSES = [
   { maxAgeS: 21_600, label: "6 h" },
   { maxAgeS: 86_400, label: "24 h" },
   { maxAgeS: Infinity, label: "older" },
+];
+
+const SHARE_CLASSES = [
+  { maxShare: 0.1, label: "under 10%" },
+  { maxShare: 0.5, label: "50%" },
+  { maxShare: 0.9, label: "90%" },
+  { maxShare: Infinity, label: "more" },
 ];
 
 /** @param {number} degrees */
@@ -73,8 +80,11 @@ export class FleetMap {
   /** @type {[observations: Observation[], selectedId: string]} */
   #drawnObservations = [[], ""];
 
-  /** @param {(name: string) => void} handleAreaClick */
-  constructor(handleAreaClick) {
+  /**
+   * @param {(name: string) => void} handleAreaClick
+   * @param {(id: string) => void} handleObservationClick
+   */
+  constructor(handleAreaClick, handleObservationClick) {
     const element = this.#element;
     let dragDistancePx = 0;
     element.addEventListener("pointerdown", () => (dragDistancePx = 0));
@@ -85,10 +95,16 @@ export class FleetMap {
       this.#setView(x - movementX / this.#computeScaleX(y, scale), y - movementY / scale, scale);
     });
     element.addEventListener("click", ({ clientX, clientY }) => {
-      // A robot's marker can hide a small area.
+      if (dragDistancePx >= DRAG_THRESHOLD_PX) return;
+      // Footprints are targets only here, so that they hide no area's tooltip. A robot's marker can hide a small area.
+      element.classList.add("hit-test");
       const shapes = document.elementsFromPoint(clientX, clientY);
-      const name = shapes.map((shape) => shape.getAttribute("data-area")).find(Boolean);
-      if (name && dragDistancePx < DRAG_THRESHOLD_PX) handleAreaClick(name);
+      element.classList.remove("hit-test");
+      const findValue = (/** @type {string} */ name) => shapes.map((shape) => shape.getAttribute(name)).find(Boolean);
+      const [id, name] = [findValue("data-id"), findValue("data-area")];
+      // A second click passes through a large hazard, to the areas that it covers.
+      if (id && (id !== this.#drawnObservations[1] || name === this.#selectedArea)) handleObservationClick(id);
+      else if (name) handleAreaClick(name);
     });
     element.addEventListener("wheel", (event) => {
       event.preventDefault();
@@ -101,9 +117,11 @@ export class FleetMap {
     const observer = new ResizeObserver(() => this.#updateView());
     for (const selector of ["#map-panel", "#map-legend"]) observer.observe(findElement(selector));
     findElement("#map-legend").append(
-      "Newest observation",
-      ...AGE_CLASSES.map(({ label }, index) => createElement("span", { class: `key age-${index}` }, label)),
-      createElement("span", { class: "key age-none" }, "none"),
+      ...AGE_CLASSES.map(({ label }, index) => createElement("span", { class: `key by-age age-${index}` }, label)),
+      ...SHARE_CLASSES.map(({ label }, index) =>
+        createElement("span", { class: "key by-share", "data-share": index }, label),
+      ),
+      createElement("span", { class: "key age-none" }, "no observation"),
       createElement("span", { class: "key robot" }, "robot"),
       createElement("span", { class: "key silent" }, "silent"),
       createElement("span", { class: "key revoked" }, "revoked"),
@@ -163,6 +181,15 @@ export class FleetMap {
       const undatedText = isCovered ? "only observations that are dated in the future" : "no observation";
       const description = time ? `newest observation at ${formatDateTime(time)} UTC` : undatedText;
       patchChildren(shape, [createShape("title", {}, `${name}: ${description}`)]);
+    }
+  }
+
+  /** @param {Map<string, AreaSurvey>} surveys By name. An area without one is drawn as loading. */
+  drawSurveys(surveys) {
+    for (const [name, { shape }] of this.#areas) {
+      const share = surveys.get(name)?.knownShare;
+      if (share !== undefined)
+        shape.dataset.share = String(SHARE_CLASSES.findIndex(({ maxShare }) => share < maxShare));
     }
   }
 
@@ -235,9 +262,10 @@ export class FleetMap {
     return { type: "Polygon", coordinates: [ring] };
   }
 
-  /** @param {string} name */
-  zoomToArea(name) {
-    this.#fitPoints(this.#areas.get(name)?.points ?? []);
+  /** @param {Query} query */
+  zoomToGround(query) {
+    if ("area" in query) this.#fitPoints(this.#areas.get(query.area)?.points ?? []);
+    else this.#fitPoints(this.#projectRings(query.geometry.coordinates).flat());
   }
 
   /** @param {Point} position Longitude and latitude. */

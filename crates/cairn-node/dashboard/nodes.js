@@ -1,31 +1,24 @@
 // The table of nodes: each one's last report, and its scheduled passes.
 
 /** @import { FleetNode, Schedule, Status } from "./types.d.ts" */
-import { createButton, createElement, createHeaderRow, createRow, createShape, findElement, findInput } from "./dom.js";
+import { createButton, createElement, createRow, createShape, findElement, findInput } from "./dom.js";
 import { formatAge, formatBytes, formatCount } from "./format.js";
 import { isSilent } from "./health.js";
 import { patchChildren } from "./patch.js";
+import { SortingHeader } from "./sorting.js";
 import { Timeline } from "./timeline.js";
-
-const COLLATOR = new Intl.Collator("en", { numeric: true });
 
 /** @param {FleetNode} node */
 const getUsedShare = ({ health }) => (health ? health.used_bytes / Math.max(health.capacity_bytes, 1) : 0);
 
-/**
- * Rows sort by descending key, which puts those that need attention first, and then by name.
- * @type {{title: string, getKey: (node: FleetNode, timeline: Timeline) => number}[]}
- */
+/** @type {{title: string, getKey: (node: FleetNode & {nextPassAt?: string}) => number}[]} */
 const COLUMNS = [
   { title: "Node", getKey: () => 0 },
   { title: "Role", getKey: (node) => ["satellite", "robot", "station"].indexOf(node.role) },
   { title: "Last heard", getKey: (node) => (node.health ? -Date.parse(node.health.reported_at) : 0) },
   { title: "Backlog", getKey: (node) => node.health?.backlog_bytes ?? 0 },
   { title: "Storage", getKey: getUsedShare },
-  {
-    title: "Next pass",
-    getKey: (node, timeline) => Date.parse(timeline.findNextPass(node.name)?.start_at ?? "9999-01-01"),
-  },
+  { title: "Next pass", getKey: (node) => Date.parse(node.nextPassAt ?? "9999-01-01") },
 ];
 
 /**
@@ -37,7 +30,7 @@ const getPassTitle = ({ role }) => (role === "station" ? "Next pass" : `Next pas
 export class NodeTable {
   #filter = findInput("#node-filter");
   #axis = createShape("svg", { role: "img", "aria-label": "Scheduled passes, in UTC" });
-  #sortColumn = COLUMNS[1];
+  #header = new SortingHeader(findElement("#nodes thead"), COLUMNS, 1, () => this.#drawFromTop(), [this.#axis]);
   /** @type {{nodes: FleetNode[], timeline: Timeline, status: Status} | undefined} */
   #data;
   #handleRobotClick;
@@ -46,13 +39,6 @@ export class NodeTable {
   constructor(handleRobotClick) {
     this.#handleRobotClick = handleRobotClick;
     this.#filter.oninput = () => this.#drawFromTop();
-    const buttons = COLUMNS.map((column) =>
-      createButton(column.title, "Sort by this column", () => {
-        this.#sortColumn = column;
-        this.#drawFromTop();
-      }),
-    );
-    findElement("#nodes thead").replaceChildren(createHeaderRow([...buttons, this.#axis]));
   }
 
   /**
@@ -78,18 +64,17 @@ export class NodeTable {
   #drawRows() {
     if (!this.#data) return;
     const { nodes, timeline, status } = this.#data;
-    const { getKey } = this.#sortColumn;
     const text = this.#filter.value.trim().toLowerCase();
-    const shownNodes = nodes.filter((node) => node.name.toLowerCase().includes(text) || node.role.startsWith(text));
-    shownNodes.sort((a, b) => getKey(b, timeline) - getKey(a, timeline) || COLLATOR.compare(a.name, b.name));
+    const shownNodes = this.#header.sortRows(
+      nodes
+        .filter((node) => node.name.toLowerCase().includes(text) || node.role.startsWith(text))
+        .map((node) => ({ ...node, nextPassAt: timeline.findNextPass(node.name)?.start_at })),
+    );
     patchChildren(
       findElement("#nodes tbody"),
       shownNodes.map((node) => this.#createNodeRow(node, timeline, status)),
     );
     findElement("#node-count").textContent = `${shownNodes.length} of ${nodes.length}`;
-    document.querySelectorAll("#nodes th").forEach((cell, index) => {
-      cell.ariaSort = COLUMNS[index] !== this.#sortColumn ? null : index === 0 ? "ascending" : "descending";
-    });
   }
 
   /**

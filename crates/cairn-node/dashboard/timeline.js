@@ -30,7 +30,9 @@ export class Timeline {
     this.#roles = new Map(nodes.map((node) => [node.name, node.role]));
     // The plan keeps the contacts of a revoked node, but none of them takes place.
     const revokedNames = new Set(nodes.filter((node) => node.revoked).map((node) => node.name));
-    const contacts = schedule.contacts.filter((contact) => !contact.nodes.some((name) => revokedNames.has(name)));
+    const contacts = [...schedule.contacts, ...schedule.later_passes].filter(
+      (contact) => !contact.nodes.some((name) => revokedNames.has(name)),
+    );
     const ends = contacts.flatMap((contact) =>
       contact.nodes.map((name, index) => ({ ...contact, name, peer: contact.nodes[1 - index] })),
     );
@@ -55,7 +57,7 @@ export class Timeline {
   /** @param {string} name */
   describeNextPass(name) {
     const pass = this.findNextPass(name);
-    if (!pass) return `none for ${formatDuration((this.#startMs + this.#durationMs - Date.parse(this.#now)) / 1000)}`;
+    if (!pass) return "none planned";
     const waitS = computeAgeS(this.#now, pass.start_at);
     return `${waitS > 0 ? `in ${formatDuration(waitS)}` : "now"}, ${pass.peer}`;
   }
@@ -74,7 +76,9 @@ export class Timeline {
    * @param {string} name
    */
   createStrip(name) {
-    const contacts = this.#contactsByNode.get(name) ?? [];
+    const contacts = (this.#contactsByNode.get(name) ?? []).filter(
+      ({ start_at }) => this.#computeX(start_at) < TIMELINE_WIDTH,
+    );
     const paths = [...Map.groupBy(contacts, (contact) => this.#classifyContact(contact))].map(([type, group]) => {
       const [top, bottom] = { robot: [1, 8], station: [8, 14], peer: [14, 16] }[type];
       const boxes = group.map((contact) => {

@@ -58,6 +58,7 @@ export interface Schedule {
   start_at: string;
   end_at: string;
   contacts: Contact[];
+  later_passes: Contact[];
 }
 
 export interface RankedHeader {
@@ -90,13 +91,21 @@ export interface KindCoverage {
   distinct: boolean;
   observation_count: number;
   pending_count: number;
+  covered_cell_count: number;
   covered_share: number;
   newest_age_s: number | null;
   complete_since: string | null;
   complete_through: string | null;
   complete_station: string | null;
   lacks_history: boolean;
-  known: { size_bytes: number; on_board_bytes: number; value: number; on_board_value: number; as_of: string | null };
+  known: {
+    covered_cell_count: number;
+    size_bytes: number;
+    on_board_bytes: number;
+    value: number;
+    on_board_value: number;
+    as_of: string | null;
+  };
 }
 
 export interface Answer {
@@ -115,6 +124,33 @@ export interface Coverage {
   area_digest: string;
 }
 
+export interface AreaCoverage {
+  name: string;
+  cell_count: number;
+  coverage: Record<string, KindCoverage>;
+  catching_up: boolean;
+}
+
+export interface AreaCoveragePage {
+  answered_at: string;
+  areas: AreaCoverage[];
+  next_offset: number | null;
+}
+
+/** A row of the table of areas. */
+export interface AreaSurvey {
+  name: string;
+  scanKind: string;
+  /** The share of the ground that is scanned, whether or not this node holds the scans. */
+  knownShare: number;
+  heldShare: number;
+  newestScanMs?: number;
+  hazardCount: number;
+  missingBytes: number;
+  /** Stations may have observations that this node does not know of. */
+  isPartial: boolean;
+}
+
 export interface IntentProgress {
   is_known_to_station: boolean;
   estimated_recall: number | null;
@@ -128,5 +164,6 @@ export interface Responses {
   areas: { features: Area[] };
   schedule: Schedule;
   coverage: Coverage;
+  [path: `coverage/areas?offset=${number}`]: AreaCoveragePage;
   intents: { intents: { name: string; expected_at: string }[] };
 }

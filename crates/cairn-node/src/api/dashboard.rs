@@ -40,6 +40,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed_file!("main.js", SCRIPT),
     embed_file!("answer.js", SCRIPT),
     embed_file!("api.js", SCRIPT),
+    embed_file!("areas.js", SCRIPT),
     embed_file!("coverage.js", SCRIPT),
     embed_file!("dom.js", SCRIPT),
     embed_file!("download.js", SCRIPT),
@@ -53,6 +54,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed_file!("poll.js", SCRIPT),
     embed_file!("properties.js", SCRIPT),
     embed_file!("session.js", SCRIPT),
+    embed_file!("sorting.js", SCRIPT),
     embed_file!("summary.js", SCRIPT),
     embed_file!("timeline.js", SCRIPT),
 ];
