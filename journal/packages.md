@@ -9,4 +9,6 @@ the tests pack a small program, and install and purge it with `dpkg --root`. The
 - The package neither starts nor restarts the node, against Debian's custom. A first start needs a bundle, and an upgrade migrates the data for good, so the operator runs `--check` first.
 - A purge keeps `/var/lib/cairn`, which may hold the only copy of an observation.
 
+A real run for x86-64 built all seven files. The tutorial then ran to its map in 21 s, with an empty environment, from the unpacked Debian package and the wheel in a new virtual environment.
+
 Not tried: a running systemd, and the ARM64 package.
