@@ -20,6 +20,7 @@ pub(super) enum Schedule {
 pub(super) struct Deadlines {
     published_plan: ContactPlan,
     working_plan: ContactPlan,
+    /// Ascending.
     fault_starts: Vec<Time>,
     /// Two cycles.
     limit_ms: i64,
@@ -27,12 +28,21 @@ pub(super) struct Deadlines {
 
 impl Deadlines {
     pub fn new(scenario: &Scenario, availability: &Availability<'_>) -> Self {
+        let fault_starts = BTreeSet::from_iter(scenario.faults.iter().map(|fault| Time::from_seconds(fault.start_s)));
         Self {
             published_plan: ContactPlan::new(scenario.contacts.iter().map(|contact| contact.to_contact(0)).collect()),
             working_plan: availability.to_working_plan(),
-            fault_starts: scenario.faults.iter().map(|fault| Time::from_seconds(fault.start_s)).collect(),
+            fault_starts: fault_starts.into_iter().collect(),
             limit_ms: (scenario.settings.get_replication_limit_s() * 1000.0).round() as i64,
         }
+    }
+
+    pub fn fault_starts(&self) -> &[Time] {
+        &self.fault_starts
+    }
+
+    pub fn limit_ms(&self) -> i64 {
+        self.limit_ms
     }
 
     /// Returns the deadlines over only the contacts for which `is_usable` holds.

@@ -55,6 +55,13 @@ struct Channel {
     overall: Usage,
 }
 
+impl Channel {
+    /// `pieces` are those of one offer in `interval`.
+    fn compute_free_share(&self, interval: usize, pieces: &[Piece], capture_limit: Time) -> f64 {
+        1.0 - self.by_interval[interval - self.first_interval].get_used_ms(capture_limit) / sum_air_time_ms(pieces)
+    }
+}
+
 /// What one direction of a contact offers under one [`Schedule`].
 struct Offer {
     /// By time.
@@ -226,6 +233,10 @@ impl ResidualCapacity {
         interval as i64 * self.interval_ms
     }
 
+    pub fn get_link(&self, link_index: usize) -> &Link {
+        &self.links[link_index]
+    }
+
     /// Returns the index and the link of each direction in which `sender` sends during `period`.
     pub fn iter_links(&self, sender: NodeId, period: Range<i64>) -> impl Iterator<Item = (usize, &Link)> {
         let short = &self.short_links[sender.index()];
@@ -291,8 +302,7 @@ impl ResidualCapacity {
                 break;
             }
             let interval = get_interval(&pieces[0]);
-            let used_ms = channel.by_interval[interval - channel.first_interval].get_used_ms(request.capture_limit);
-            let free_share = 1.0 - used_ms / sum_air_time_ms(pieces);
+            let free_share = channel.compute_free_share(interval, pieces, request.capture_limit);
             for piece in pieces.iter().filter(|piece| free_share > 0.0 && piece.period.end > period.start) {
                 let (start_ms, share) = (piece.period.start.max(period.start), piece.share * free_share);
                 let available_ms = (piece.period.end - start_ms) as f64 * share;
@@ -304,6 +314,19 @@ impl ResidualCapacity {
             }
         }
         None
+    }
+
+    /// Returns the periods in which `link` works and custody leaves it any air time, by time. No request can use others.
+    pub fn list_free_periods(&self, link: &Link) -> Vec<Range<i64>> {
+        let (offer, channel) = (&link.offers[Schedule::Working as usize], &self.channels[link.channel_index]);
+        if offer.air_time_ms < channel.overall.get_used_ms(Time(0)) {
+            return Vec::new();
+        }
+        let get_interval = |piece: &Piece| self.to_interval(piece.period.start);
+        let intervals = offer.pieces.chunk_by(|left, right| get_interval(left) == get_interval(right));
+        let free =
+            intervals.filter(|pieces| channel.compute_free_share(get_interval(&pieces[0]), pieces, Time(0)) > 0.0);
+        free.flatten().map(|piece| piece.period.clone()).collect()
     }
 
     /// Reserves the air time of a hop on the link at `link_index` that may start at `start_ms`.

@@ -1,6 +1,7 @@
 //! Rule B of promise 5: an observation reaches each station within two cycles of the earliest arrival that the run's
 //! residual capacity allowed, by any route.
 
+mod bound;
 mod capacity;
 mod routes;
 
@@ -8,6 +9,7 @@ use cairn_model::fleet::{NodeId, Role};
 use cairn_model::storage::get_allocated_bytes;
 use rayon::prelude::*;
 
+use self::bound::{Arrival, DeadlineBounds};
 use self::capacity::{Request, ResidualCapacity};
 use self::routes::{Router, Routes};
 use super::deadline::Schedule;
@@ -29,9 +31,10 @@ struct Lateness {
 /// Judges `candidates`, the observations that some station lacked for over two cycles after they were saved.
 pub(super) fn check_deadlines(input: &Input<'_>, loads: &[Load], candidates: &[u32], verdict: &mut Verdict) {
     let mut capacity = ResidualCapacity::new(input.scenario, &input.availability, loads);
+    let bounds = DeadlineBounds::new(input.scenario, &input.deadlines);
     // Reservations only delay routes, so an observation that is in time without them is in time with them.
     let deadlines = candidates.par_iter().with_min_len(64).map_init(Router::default, |router, observation| {
-        Some((find_lateness(input, &capacity, router, *observation)?.deadline, *observation))
+        Some((find_lateness(input, &capacity, &bounds, router, *observation)?.deadline, *observation))
     });
     let mut deadlines: Vec<_> = deadlines.flatten().collect();
     deadlines.sort_unstable();
@@ -42,7 +45,7 @@ pub(super) fn check_deadlines(input: &Input<'_>, loads: &[Load], candidates: &[u
                 .unchecked
                 .push(format!("the routes with room after the first {violation_count} violations"));
         }
-        let Some(lateness) = find_lateness(input, &capacity, &mut router, observation) else { continue };
+        let Some(lateness) = find_lateness(input, &capacity, &bounds, &mut router, observation) else { continue };
         lateness.routes.reserve_route(&mut capacity, &build_request(input, observation), lateness.station);
         violation_count += 1;
         let rule = if input.run.is_lost(observation) { ROUTED_LOSS_RULE } else { RESIDUAL_DEADLINE_RULE };
@@ -69,6 +72,7 @@ fn build_request(input: &Input<'_>, observation: u32) -> Request {
 fn find_lateness(
     input: &Input<'_>,
     capacity: &ResidualCapacity,
+    bounds: &DeadlineBounds<'_>,
     router: &mut Router,
     observation: u32,
 ) -> Option<Lateness> {
@@ -81,6 +85,12 @@ fn find_lateness(
     let get_latest_ms = |station: NodeId| i64::from(find_stored(station).min(end).0) - limit_ms;
     let mut stations: Vec<_> = scenario.iter_role(Role::Station).collect();
     stations.retain(|station| input.deadlines.can_be_late(*station, saved, find_stored(*station).min(end)));
+    let create_arrival = |station| Arrival { request, copies, station, saved, actual: find_stored(station).min(end) };
+    let mut suspects = stations.iter().map(|station| create_arrival(*station)).collect::<Vec<_>>();
+    suspects.retain(|arrival| bounds.compute_table_bound(capacity, arrival) < arrival.actual);
+    if suspects.is_empty() {
+        return None;
+    }
     let until_ms = stations.iter().map(|station| get_latest_ms(*station)).max()?;
     let routes = router.find_routes(
         capacity,
@@ -93,14 +103,17 @@ fn find_lateness(
     stations.retain(|station| routes.get_arrival(*station).is_some_and(|time_ms| time_ms < get_latest_ms(*station)));
     stations.sort_by_key(|station| routes.get_arrival(*station));
     let (station, deadline) = stations.into_iter().find_map(|station| {
-        let compute_arrival = |schedule, held_at: Time, until_ms| {
+        let arrival @ &Arrival { actual, .. } = suspects.iter().find(|arrival| arrival.station == station)?;
+        let mut compute_arrival = |schedule, held_at: Time, until_ms| {
             let holders = copies.iter().filter(|copy| copy.node != station);
             let (request, period) = (Request { schedule, ..request }, held_at.0.into()..until_ms);
             router
                 .find_routes(capacity, &request, holders, &[station], period, scenario.nodes.len())
                 .get_arrival(station)
         };
-        let actual = find_stored(station).min(end);
+        if bounds.compute_search_bound(capacity, arrival, &mut compute_arrival) == actual {
+            return None;
+        }
         Some((
             station,
             input.deadlines.extend_for_faults(copies, saved, routes.get_arrival(station)?, actual, compute_arrival)?,
