@@ -130,7 +130,9 @@ impl Schedule {
             from_station: routes.sample_arrivals(&[config.id], pass.now),
             from_satellite: routes.sample_arrivals(&[pass.satellite], pass.now),
             return_profile: routes.compute_profile(config.id),
-            from_holdings: FxHashMap::default(),
+            stations: config.fleet.iter_role(Role::Station).collect(),
+            holdings: Vec::new(),
+            holding_indexes: FxHashMap::default(),
             routes: &routes,
         };
         let (aliases, cohort_indexes, cohorts) = self.group_items(&mut ranking, backlogs, saved);
@@ -187,10 +189,20 @@ impl Schedule {
     }
 }
 
+/// What follows from one holding.
+struct HoldingArrivals {
+    /// By node index.
+    sampled: Vec<Arrivals>,
+    /// For each of [`Ranking::stations`]: when it gets the item without any further load.
+    booked: Vec<Timestamp>,
+}
+
 /// What follows from an item's history.
 struct Copies {
-    /// For each holding: the arrivals from it, by node index.
-    arrivals: Vec<Arc<[Arrivals]>>,
+    /// For each holding: its index in [`Ranking::holdings`].
+    holding_indexes: Vec<usize>,
+    /// Each station, with the earliest of [`HoldingArrivals::booked`].
+    booked: Vec<(Timestamp, NodeId)>,
     /// When a second station has it, past or booked.
     saved_at: Option<Timestamp>,
     /// Who holds it, and since when.
@@ -203,37 +215,53 @@ struct Ranking<'a> {
     routes: &'a Routes,
     from_station: Vec<Arrivals>,
     from_satellite: Vec<Arrivals>,
-    from_holdings: FxHashMap<Holding, Arc<[Arrivals]>>,
+    stations: Vec<NodeId>,
+    holdings: Vec<HoldingArrivals>,
+    holding_indexes: FxHashMap<Holding, usize>,
     return_profile: Profile,
 }
 
-/// Returns when `station` gets the item without any further load.
-fn find_booked_arrival(arrivals: &[Arc<[Arrivals]>], station: NodeId) -> Timestamp {
-    let find_booked = |arrivals: &Arc<[Arrivals]>| {
-        arrivals[station.index()].iter().find(|(_, samples)| samples & BOOKED_SAMPLE != 0).map(|(time, _)| *time)
-    };
-    arrivals.iter().filter_map(find_booked).min().unwrap_or(NEVER)
+impl Copies {
+    /// Returns when `station` gets the item without any further load.
+    fn find_booked_arrival(&self, station: NodeId) -> Timestamp {
+        self.booked.iter().find(|(_, other)| *other == station).map_or(NEVER, |(time, _)| *time)
+    }
 }
 
 impl Ranking<'_> {
+    /// Returns the index of `holding` in [`Self::holdings`].
+    fn trace_holding(&mut self, holding: Holding) -> usize {
+        *self.holding_indexes.entry(holding).or_insert_with(|| {
+            let sampled = self.routes.sample_arrivals(&[holding.author, holding.holder], holding.time);
+            let find_booked = |station: &NodeId| {
+                let booked = sampled[station.index()].iter().find(|(_, samples)| samples & BOOKED_SAMPLE != 0);
+                booked.map_or(NEVER, |(time, _)| *time)
+            };
+            self.holdings.push(HoldingArrivals { booked: self.stations.iter().map(find_booked).collect(), sampled });
+            self.holdings.len() - 1
+        })
+    }
+
     fn trace_copies(&mut self, history: Option<&Arc<History>>, is_saved: bool) -> Copies {
-        let find_arrivals = |holding: Holding| {
-            let sample_arrivals =
-                || self.routes.sample_arrivals(&[holding.author, holding.holder], holding.time).into();
-            self.from_holdings.entry(holding).or_insert_with(sample_arrivals).clone()
-        };
-        let arrivals: Vec<_> = iter_holdings(history).map(find_arrivals).collect();
-        let held_at = find_booked_arrival(&arrivals, self.config.id).min(self.pass.now);
-        let others = self.config.fleet.iter_role(Role::Station).filter(|station| *station != self.config.id);
-        let mut copies: Vec<_> = others.map(|station| (find_booked_arrival(&arrivals, station), station)).collect();
-        copies.push((held_at, self.config.id));
+        let holding_indexes: Vec<_> = iter_holdings(history).map(|holding| self.trace_holding(holding)).collect();
+        let mut booked: Vec<_> = self.stations.iter().map(|station| (NEVER, *station)).collect();
+        for index in &holding_indexes {
+            for ((earliest, _), time) in booked.iter_mut().zip(&self.holdings[*index].booked) {
+                *earliest = (*earliest).min(*time);
+            }
+        }
+        let (mut copies, mut held_at) = (booked.clone(), self.pass.now);
+        for (time, _) in copies.iter_mut().filter(|(_, station)| *station == self.config.id) {
+            held_at = held_at.min(*time);
+            *time = held_at;
+        }
         copies.sort_unstable();
         let second_at = copies.get(1).map_or(NEVER, |(time, _)| *time);
         let saved_at =
             Some(if is_saved && second_at > self.pass.now { held_at } else { second_at }).filter(|time| *time != NEVER);
         copies.extend(iter_holdings(history).map(|holding| (holding.time, holding.holder)));
         copies.retain(|(time, _)| *time <= self.pass.now);
-        Copies { arrivals, saved_at, holders: copies }
+        Copies { holding_indexes, booked, saved_at, holders: copies }
     }
 
     /// Returns what the load adds for `station`, or `None` if its receipt should have come by now.
@@ -249,12 +277,12 @@ impl Ranking<'_> {
         };
         let saved_at = copies.saved_at.unwrap_or(NEVER).min(now + cycle_ms / 2);
         let due_at = compute_deadline(saved_at);
-        let signed_at = find_booked_arrival(&copies.arrivals, station).min(due_at + cycle_ms) + cycle_ms / 8;
+        let signed_at = copies.find_booked_arrival(station).min(due_at + cycle_ms) + cycle_ms / 8;
         if self.return_profile.find_arrival(station, signed_at) + cycle_ms / 8 < now {
             return None;
         }
         let compute_added_probability = |time| {
-            let others = copies.arrivals.iter().map(|arrivals| &arrivals[index]).chain([&self.from_station[index]]);
+            let others = copies.holding_indexes.iter().map(|it| &self.holdings[*it].sampled[index]).chain([&self.from_station[index]]);
             let mut added = find_samples(&self.from_satellite[index], time);
             for arrivals in others {
                 if added == 0 {
