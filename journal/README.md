@@ -90,6 +90,7 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [Saving for a robot whose satellite radio has failed](stranded-robots.md)
 - [Replication without terrestrial links](relay.md)
 - [Relaying on a connected ground network](ground-network.md)
+- [Rule B while a station is cut off](cut-station-checker.md)
 - [Deliveries over crosslinks](crosslinks.md)
 - [Which needed copies a full store keeps](relay-eviction.md)
 - [Backpressure from terrestrial links](backpressure.md)

@@ -282,7 +282,11 @@ impl Ranking<'_> {
             return None;
         }
         let compute_added_probability = |time| {
-            let others = copies.holding_indexes.iter().map(|it| &self.holdings[*it].sampled[index]).chain([&self.from_station[index]]);
+            let others = copies
+                .holding_indexes
+                .iter()
+                .map(|it| &self.holdings[*it].sampled[index])
+                .chain([&self.from_station[index]]);
             let mut added = find_samples(&self.from_satellite[index], time);
             for arrivals in others {
                 if added == 0 {

@@ -161,7 +161,7 @@ impl ResidualCapacity {
                 receiver: contact.get_peer(sender),
                 period: period.clone(),
                 channel_index: self.channels.len() - 1,
-                bytes_per_ms: contact.get_rate_bps(sender) as f64 / 8000.0
+                bytes_per_ms: availability.get_assured_rate_bps(contact, sender) as f64 / 8000.0
                     * PAYLOAD_SHARE
                     * f64::from(1.0 - contact.loss),
                 offers: [published, working],
