@@ -108,8 +108,16 @@ impl<'a> FleetIndex<'a> {
             (self.find_contact(sender, peer, time_s)?, self.catalog.find_by_prefix(id_prefix)?);
         let to_seconds = |time| convert_node_time(time, line.node_time, time_s);
         let (ranked_s, eligible_s) = (to_seconds(ranked_at), eligible_at.map(to_seconds));
-        let departure =
-            Departure { contact, observation, time_s, priority, ranked_s, eligible_s, size_bytes: range.len() as u32 };
+        let departure = Departure {
+            contact,
+            observation,
+            time_s,
+            priority,
+            ranked_s,
+            eligible_s,
+            size_bytes: range.len() as u32,
+            is_multicast: false,
+        };
         Some((peer, SentTransfer { sender, range: range.clone(), departure }))
     }
 }

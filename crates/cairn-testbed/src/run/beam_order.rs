@@ -35,7 +35,8 @@ struct BeamLink {
     bytes_per_s: f64,
     /// A link may stall outside these. Empty for a half-duplex contact, whose robot decides how much it receives.
     working_periods_s: Vec<Range<f64>>,
-    /// The connection's latest departure, and how long all its departures still took then at `bytes_per_s`.
+    /// The connection's latest departure, and how long all its departures still took then at `bytes_per_s`. Multicasts after the
+    /// first payload do not count.
     backlog: Option<(f64, f64)>,
     worst_overtaking: Option<Overtaking>,
 }
@@ -78,12 +79,15 @@ impl BeamOrder {
 
     /// The departures of all contacts must be added in the order polled.
     pub fn add_departure(&mut self, departure: Departure) {
-        let Departure { contact, observation, time_s, priority, ranked_s, size_bytes, .. } = departure;
+        let Departure { contact, observation, time_s, priority, ranked_s, size_bytes, is_multicast, .. } = departure;
         let Some(link) = self.links.get_mut(&contact) else { return };
         let remaining_s =
             link.backlog.map_or(0.0, |(previous_s, backlog_s)| (previous_s + backlog_s - time_s).max(0.0));
         let backlog = (time_s, remaining_s + f64::from(size_bytes) / link.bytes_per_s);
-        let Some((previous_s, backlog_s)) = link.backlog.replace(backlog) else { return };
+        let Some((previous_s, backlog_s)) = link.backlog else { return link.backlog = Some(backlog) };
+        if !is_multicast {
+            link.backlog = Some(backlog);
+        }
 
         if link.working_periods_s.iter().any(|period_s| period_s.contains(&previous_s) && period_s.contains(&time_s)) {
             let (busy_s, queued_s) = (backlog_s / ASSURED_RATE_SHARE, ranked_s.max(previous_s));

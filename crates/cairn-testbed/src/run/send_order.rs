@@ -18,6 +18,9 @@ pub struct Departure {
     /// See [`Transfer::eligible_at`].
     pub eligible_s: Option<f64>,
     pub size_bytes: u32,
+    /// Whether the receiver gets it by multicast, beside what its link is sending. The order of the beam then applies to it, and
+    /// it overtakes nothing on the link.
+    pub is_multicast: bool,
 }
 
 impl Departure {
@@ -26,7 +29,16 @@ impl Departure {
         let to_seconds = |time| convert_node_time(time, node_time, time_s);
         let (ranked_s, eligible_s) = (to_seconds(transfer.ranked_at), transfer.eligible_at.map(to_seconds));
         let size_bytes = transfer.range.len() as u32;
-        Self { contact, observation, time_s, priority: transfer.priority, ranked_s, eligible_s, size_bytes }
+        Self {
+            contact,
+            observation,
+            time_s,
+            priority: transfer.priority,
+            ranked_s,
+            eligible_s,
+            size_bytes,
+            is_multicast: false,
+        }
     }
 }
 
@@ -67,13 +79,16 @@ impl SendOrder {
                 self.first_eligible.push((departure.time_s, departure));
             }
         }
-        while self.lowest.pop_if(|earlier| earlier.priority >= departure.priority).is_some() {}
-        if let Some(lower) = self.lowest.last() {
+        let lower_count = self.lowest.partition_point(|earlier| earlier.priority < departure.priority);
+        if let Some(lower) = self.lowest[..lower_count].last() {
             let duration_s = lower.time_s - departure.ranked_s;
             if duration_s > self.worst_overtaking.map_or(0.0, |worst| worst.duration_s) {
                 self.worst_overtaking = Some(Overtaking { observation: departure.observation, duration_s });
             }
         }
-        self.lowest.push(departure);
+        if !departure.is_multicast {
+            self.lowest.truncate(lower_count);
+            self.lowest.push(departure);
+        }
     }
 }

@@ -205,6 +205,7 @@ pub fn create_departure(time_s: f64, contact: u32, observation: u32) -> Departur
         ranked_s: time_s,
         eligible_s: Some(time_s),
         size_bytes: 1000,
+        is_multicast: false,
     }
 }
 
