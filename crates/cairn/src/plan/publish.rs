@@ -247,9 +247,9 @@ fn format_assessment(fleet: &Fleet, assessment: &Assessment, includes_tables: bo
 
 fn format_beams(fleet: &Fleet, beams: &[BeamAssessment], is_changed: bool, includes_table: bool) -> String {
     let change = if is_changed { "changed" } else { "unchanged" };
-    let Some(busiest) = beams.iter().min_by_key(|beam| beam.get_min_share_bps()) else {
+    if beams.is_empty() {
         return format!("\n{}", format_fields([("beams", format!("none; {change}"))]));
-    };
+    }
     let get_name = |beam: &BeamAssessment| fleet.nodes[beam.satellite.index()].name.clone();
     let format_coverage = |beams: &[BeamAssessment]| {
         let contact_bytes: f64 = beams.iter().map(|beam| beam.contact_bytes).sum();
@@ -266,10 +266,13 @@ fn format_beams(fleet: &Fleet, beams: &[BeamAssessment], is_changed: bool, inclu
     });
     let table = format!("\n{}\n", format_table(["SATELLITE", "BEAM", "PEAK ROBOTS", "COVERAGE"], rows));
     let multicast_count = beams.iter().filter(|beam| beam.beam.is_multicast).count();
-    let (share_bps, robot_count) = (busiest.get_min_share_bps(), busiest.peak_robot_count);
+    let busiest = beams.iter().filter(|beam| beam.peak_robot_count > 0).min_by_key(|beam| beam.get_min_share_bps());
+    let lowest_share = busiest.map_or("none".into(), |beam| {
+        format!("{} bit/s, for {} robots on {}", beam.get_min_share_bps(), beam.peak_robot_count, get_name(beam))
+    });
     let fields = format_fields([
         ("beams", format!("{}, of which {multicast_count} with multicast; {change}", beams.len())),
-        ("lowest beam share", format!("{share_bps} bit/s, for {robot_count} robots on {}", get_name(busiest))),
+        ("lowest beam share", lowest_share),
         ("beam coverage", format_coverage(beams)),
     ]);
     format!("{}\n{fields}", if includes_table { &table } else { "" })
