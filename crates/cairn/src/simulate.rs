@@ -28,6 +28,9 @@ pub struct Arguments {
     /// The same seed gives the same run, with any number of threads
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Multiply payload sizes, link rates and quotas by this, to compare with a cluster that does [default: 1]
+    #[arg(long)]
+    payload_scale: Option<f64>,
     /// Also write transfers.csv
     #[arg(long)]
     trace: bool,
@@ -63,6 +66,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         hides_areas: arguments.no_areas,
         is_timed: arguments.timing,
         waits_at_entries: arguments.wait_at_entries,
+        payload_scale: arguments.payload_scale,
         defect: None,
     };
     check_output_directory(&arguments.output)?;

@@ -107,8 +107,8 @@ impl ClusterOptions {
     fn to_run_settings(&self) -> Result<RunSettings> {
         let Self { speed, payload_scale, is_traced, .. } = *self;
         ensure!((MIN_SPEED..=MAX_SPEED).contains(&speed), "speed {speed} is not from {MIN_SPEED} to {MAX_SPEED}");
-        ensure!(payload_scale > 0.0 && payload_scale <= 1.0, "payload_scale {payload_scale} is not in (0, 1]");
-        Ok(RunSettings { policy: self.policy.to_string(), speed, payload_scale, is_traced })
+        let settings = RunSettings { policy: self.policy.to_string(), speed, payload_scale, is_traced };
+        settings.check_payload_scale().map(|()| settings)
     }
 }
 

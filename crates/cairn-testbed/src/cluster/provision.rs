@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use cairn_client::{Client, ClientOptions};
 use cairn_model::fleet::{NodeId, Role};
-use cairn_model::plan::{Beam, Contact};
 use cairn_node::address::LinkAddress;
 use cairn_node::config::{Config, Scope};
 use cairn_node::emulation::EmulationConfig;
@@ -20,11 +19,7 @@ use super::ClusterOptions;
 use super::host_log::get_event_log_path;
 use super::node::{CLOCK_FILE, NodeSetup};
 use crate::emulator::Emulator;
-use crate::scenario::{ContactRow, Scenario};
-
-fn scale_value(value: u64, options: &ClusterOptions) -> u64 {
-    (value as f64 * options.payload_scale).ceil() as u64
-}
+use crate::scenario::Scenario;
 
 /// Creates the fleet in `fleet_directory`, or updates the one that is there. Keys, tokens and data are kept.
 /// Returns the directory of its bundles.
@@ -34,16 +29,11 @@ pub(super) fn provision_fleet(
     options: &ClusterOptions,
 ) -> Result<PathBuf> {
     let mut operator = open_fleet(fleet_directory, scenario)?;
-    let to_contact = |row: &ContactRow| Contact {
-        rate_ab_bps: scale_value(row.rate_ab_bps, options),
-        rate_ba_bps: scale_value(row.rate_ba_bps, options),
-        ..row.to_contact(scenario.settings.start_at)
-    };
+    let settings = options.to_run_settings()?;
+    let to_contact = |row| settings.scale_contact(row).to_contact(scenario.settings.start_at);
     let published_contacts = options.published_contacts.as_ref().unwrap_or(&scenario.contacts);
     let plan: Vec<_> = published_contacts.iter().filter(|row| row.is_published).map(to_contact).collect();
-    let scale_beam = |beam: &Beam| Beam { down_bps: scale_value(beam.down_bps, options), ..*beam };
-    operator
-        .set_plan_with_beams(&plan, scenario.beams.iter().map(|(node, beam)| (*node, scale_beam(beam))).collect())?;
+    operator.set_plan_with_beams(&plan, settings.scale_beams(&scenario.beams))?;
     Ok(operator.get_bundle_directory(""))
 }
 
@@ -89,6 +79,7 @@ pub(super) fn configure_nodes(
     options: &ClusterOptions,
     emulator: &Emulator,
 ) -> Result<Vec<NodeSetup>> {
+    let settings = options.to_run_settings()?;
     let addressing = list_addressing(scenario, options, emulator);
     let local_nodes: Vec<_> =
         scenario.iter_nodes().zip(addressing).filter(|(node, _)| emulator.is_local(*node)).collect();
@@ -100,14 +91,14 @@ pub(super) fn configure_nodes(
 
         let config_path = bundle_directory.join(CONFIG_FILE);
         let mut config =
-            Config::new(scenario.get_name(node), scale_value(scenario.nodes[node.index()].storage_bytes, options));
+            Config::new(scenario.get_name(node), settings.scale_value(scenario.nodes[node.index()].storage_bytes));
         config.api.tokens = Config::load(&config_path)?.api.tokens;
         config.api.listen = api_reservation.local_addr()?;
         config.link.listen = emulator.get_private_address(node);
         config.link.discovery.addresses = discovery_addresses.into_iter().map(LinkAddress::Ip).collect();
         config.policy = options.policy;
         if let Some(budget_bytes) = scenario.nodes[node.index()].download_bytes_per_day {
-            config.download_bytes_per_day = Some(scale_value(budget_bytes, options));
+            config.download_bytes_per_day = Some(settings.scale_value(budget_bytes));
             config.download_day_starts_at = Some(jiff::Timestamp::from_millisecond(scenario.settings.start_at)?);
         }
         config.event_log = Some(get_event_log_path(log_directory, &config.name));

@@ -25,6 +25,7 @@ mod recall;
 mod receipt_routes;
 mod reduce;
 mod report;
+mod scaling;
 mod send_order;
 mod timeline;
 mod waits;
@@ -227,11 +228,6 @@ impl Default for RunSettings {
 }
 
 impl RunSettings {
-    /// Returns the size of the payload that the client puts for an observation of `size_bytes`.
-    pub fn scale_size(&self, size_bytes: u32) -> u32 {
-        ((f64::from(size_bytes) * self.payload_scale).round() as u32).max(1)
-    }
-
     /// Returns the error allowed between times that different processes measured.
     pub fn get_tolerance_s(&self) -> f64 {
         (0.25 * self.speed).max(1.0)

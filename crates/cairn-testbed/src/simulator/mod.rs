@@ -53,6 +53,8 @@ pub struct SimulationOptions {
     pub is_timed: bool,
     /// At each entry, keep or declare the intent until the next pass has ended, and report how well its gain was predicted.
     pub waits_at_entries: bool,
+    /// Shrink the scenario as a cluster with this payload scale does. `None` is 1.
+    pub payload_scale: Option<f64>,
     pub defect: Option<Defect>,
 }
 
@@ -77,13 +79,15 @@ pub fn simulate_with_progress(
     options: &SimulationOptions,
     report_progress: &(dyn Fn(f64) + Sync),
 ) -> Result<Simulation> {
-    let settings =
-        RunSettings { policy: options.policy.to_string(), is_traced: options.is_traced, ..RunSettings::default() };
+    let (policy, payload_scale) = (options.policy.to_string(), options.payload_scale.unwrap_or(1.0));
+    let settings = RunSettings { policy, speed: 1.0, payload_scale, is_traced: options.is_traced };
+    settings.check_payload_scale()?;
+    let scaled = options.payload_scale.map(|_| settings.scale_scenario(scenario));
     let mut history = History::new(scenario, settings);
     // Inside the pool, the scheduler's many short parallel sections need no handover from another thread.
     let nodes = rayon::scope(|_| -> Result<Vec<NodeSummary>> {
         let mut random = ChaCha8Rng::seed_from_u64(options.seed);
-        let environment = Environment::new(scenario, options, &mut random);
+        let environment = Environment::new(scaled.as_ref().unwrap_or(scenario), options, &mut random);
         let mut hosts = create_hosts(&environment, &mut history.nodes, &mut random);
         scheduler::run_hosts(&mut hosts, &environment.connections, scenario.settings.duration_s, report_progress)?;
         Ok(hosts.into_par_iter().map(Host::into_summary).collect())
@@ -141,6 +145,8 @@ impl<'a> Environment<'a> {
     }
 
     fn create_config(&self, node: NodeId, view: &OperatorView, seed: [u8; 32], signer: Arc<TagSigner>) -> NodeConfig {
+        let (mut tuning, payload_scale) = (self.options.tuning.clone(), self.options.payload_scale.unwrap_or(1.0));
+        tuning.typical_size_bytes *= payload_scale;
         NodeConfig {
             download_budget: BudgetConfig {
                 bytes_per_day: self.scenario.nodes[node.index()].download_bytes_per_day,
@@ -151,11 +157,11 @@ impl<'a> Environment<'a> {
             plan: view.get_plan().clone(),
             signer,
             policy: self.options.policy,
-            tuning: self.options.tuning.clone(),
+            tuning,
             storage_bytes: self.scenario.nodes[node.index()].storage_bytes,
             seed,
             speed: 1.0,
-            payload_scale: 1.0,
+            payload_scale,
         }
     }
 }

@@ -23,6 +23,20 @@ fn rover_enters_with_the_observations_of_the_scout() {
 }
 
 #[test]
+fn payload_scale_shrinks_payloads_but_not_control_traffic() {
+    let scenario = build_scenario(20, 2_000_000);
+    let simulate = |payload_scale| {
+        simulate_scenario(&scenario, &SimulationOptions { payload_scale, is_traced: true, ..Default::default() })
+    };
+    let [full, scaled] = [None, Some(0.02)].map(|payload_scale| simulate(payload_scale).unwrap().report);
+    assert!(scaled.is_valid(), "{scaled}");
+    let get_ratio = |key| scaled.get_figure(key).unwrap() / full.get_figure(key).unwrap();
+    assert_eq!(["payload_scale", "saved_share"].map(get_ratio), [0.02, 1.0]);
+    assert_within(get_ratio("goodput_share"), 0.3..0.97);
+    assert!(simulate(Some(0.0)).is_err_and(|error| error.to_string().contains("payload_scale 0 is not in")));
+}
+
+#[test]
 fn origin_releases_as_soon_when_only_some_stations_sign_promptly() {
     let mut scenario = build_scenario(20, 200_000);
     let get_last_release =
