@@ -183,6 +183,7 @@ pub struct Archive {
     published_summary: Option<ArchiveSummary>,
     needs_summary_review: bool,
     progress_timer: Timer,
+    pending_timer: Timer,
     retirement_timer: Timer,
 }
 
@@ -227,6 +228,7 @@ impl Archive {
             published_summary: None,
             needs_summary_review: true,
             progress_timer: Timer::default(),
+            pending_timer: Timer::default(),
             retirement_timer: Timer::started_at(view.context.now),
         };
         if stored.retired_item_count > restored.retired_item_count {

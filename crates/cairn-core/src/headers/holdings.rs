@@ -2,7 +2,7 @@
 
 use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
-use cairn_model::completeness::ClaimBounds;
+use cairn_model::completeness::{ClaimBounds, PendingHeaders};
 use cairn_model::fleet::NodeId;
 use cairn_model::value::KindSet;
 
@@ -109,6 +109,16 @@ impl HeaderExchange {
             aliases.remove_all(self.table.trimmed().aliases());
             aliases.remove_all(&self.table.comparison().deleted_summaries);
         }
+    }
+
+    /// Returns whether [`Self::published_pending`] is too large to name all its headers, which makes it a gap for every reader.
+    pub fn has_oversized_pending(&self) -> bool {
+        self.table.pending().is_oversized()
+    }
+
+    /// Returns what to publish in its place. The other stations' states account for the payloads that they have `receipted`.
+    pub fn build_unreceipted_pending(&self, receipted: &AliasSet) -> Vec<PendingHeaders> {
+        self.table.pending().build_reduced(receipted, &self.rules)
     }
 
     /// Returns the held payloads that neither the table nor the claims' omissions cover yet.

@@ -165,6 +165,19 @@ impl PendingList {
         &self.published
     }
 
+    /// Returns whether [`Self::published`] has had no space to name some unretracted headers.
+    pub fn is_oversized(&self) -> bool {
+        self.published.last().is_some_and(|entry| entry.aliases.streams.is_empty())
+    }
+
+    /// As [`Self::published`], without the aliases of `excluded`.
+    pub fn build_reduced(&self, excluded: &AliasSet, rules: &HeaderRules) -> Vec<PendingHeaders> {
+        let reduce_entry =
+            |entry: &Entry| Entry { extent: entry.extent.clone(), aliases: entry.aliases.difference(excluded) };
+        let entries = self.entries.iter().map(reduce_entry).filter(|entry| !entry.aliases.is_empty());
+        build_published(&Vec::from_iter(entries), rules)
+    }
+
     /// As of the last [`Self::update_gaps`].
     pub fn missing(&self) -> &AliasSet {
         &self.missing

@@ -71,11 +71,21 @@ pub fn restore_pending_headers(archive: &mut Archive, services: &mut Services) {
     for record in Vec::from_iter(services.records.iter_kind(RecordKind::ARCHIVE).cloned()) {
         read_pending_headers(services, &record);
     }
-    archive.set_pending_headers(services.headers.published_pending());
+    update_pending_headers(archive, services);
+}
+
+fn update_pending_headers(archive: &mut Archive, services: &Services) {
+    let Services { context, headers, ledger, .. } = services;
+    if !headers.has_oversized_pending() {
+        archive.set_pending_headers(headers.published_pending());
+    } else if archive.poll_pending_review(context.now) {
+        let receipted = ledger.collect_receipted(|station| station != context.id());
+        archive.set_pending_headers(&headers.build_unreceipted_pending(&receipted));
+    }
 }
 
 pub fn handle_tick(archive: &mut Archive, services: &mut Services) {
-    archive.set_pending_headers(services.headers.published_pending());
+    update_pending_headers(archive, services);
     if archive.needs_comparison() {
         services.links.list_peers().into_iter().for_each(|peer| check_comparison(archive, services, peer));
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use cairn_model::Timestamp;
 use cairn_model::alias::{AliasSet, StreamId};
 use cairn_model::claim::{ArchiveSummary, PeerSummary};
 use cairn_model::completeness::PendingHeaders;
@@ -139,6 +140,11 @@ impl Archive {
             view.get_held(stream) - view.count_receipt(stream, station).unwrap_or_default()
         });
         self.needs_summary_review = true;
+    }
+
+    /// Returns whether it is time to compare an oversized list of pending headers with the receipts, which reads them all.
+    pub fn poll_pending_review(&mut self, now: Timestamp) -> bool {
+        self.pending_timer.poll(now, PROGRESS_REVIEW_PERIOD_MS)
     }
 
     pub fn set_pending_headers(&mut self, pending_headers: &[PendingHeaders]) {

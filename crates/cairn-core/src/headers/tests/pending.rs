@@ -380,14 +380,20 @@ fn has_gap_for_held_list(aliases: AliasSet) -> bool {
     fleet.run_seconds(5);
     fleet.get_node(SECOND_STATION).payloads.insert(hole);
     fleet.get_node(SECOND_STATION).payloads.insert_all(&aliases);
-    fleet.share_pending_list(STATION, SECOND_STATION);
+    let receipted = fleet.get_node(SECOND_STATION).payloads.clone();
+    let author = &fleet.get_node(STATION).exchange;
+    let list = if author.has_oversized_pending() {
+        assert_eq!(author.build_unreceipted_pending(&AliasSet::new()), author.published_pending());
+        author.build_unreceipted_pending(&receipted)
+    } else {
+        author.published_pending().to_vec()
+    };
+    fleet.get_node(SECOND_STATION).exchange.set_station_pending(STATION, list, &AliasSet::new());
     fleet.run_seconds(5);
     has_gap(&fleet, SECOND_STATION, 3)
 }
 
-/// An open bug: a summary names no alias beyond its size limit, so its reader cannot tell that it has them all.
 #[test]
-#[should_panic(expected = "a station that holds every listed payload has a gap")]
 fn a_list_beyond_the_size_limit_is_no_gap_for_a_reader_that_holds_its_payloads() {
     let aliases = create_scattered_aliases(StreamId::new(SCOUT, 99));
     assert!(!has_gap_for_held_list(aliases.select_first(1000)), "the control has a gap");
