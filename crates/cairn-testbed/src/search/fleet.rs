@@ -10,6 +10,7 @@ use geo::Rect;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::beams::add_beams;
 use super::faults::generate_faults;
 use super::stressors::{Stressor, add_stressors};
 use crate::scenario::{ContactRow, Fault, FaultKind, NodeRow, Notice, Observation, Scenario, Settings, Visit};
@@ -58,6 +59,7 @@ pub fn generate_trial(seed: u64, stressors: &[Stressor]) -> Trial {
         let rate_bps = pass.rate_ab_bps.min(pass.rate_ba_bps) as f64;
         min_pass_bytes = min_pass_bytes.min((pass.end_s - pass.start_s) * rate_bps / 8.0);
     }
+    add_beams(&mut builder.scenario, &mut passes, seed, stressors);
 
     let (mut total_bytes, mut transfer_cycles) = (0.0, 0.0_f64);
     for robot in robots {

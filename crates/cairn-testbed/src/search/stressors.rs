@@ -44,6 +44,8 @@ pub enum Stressor {
     RestartsBetweenPasses,
     /// A pair of nodes is linked throughout the run, beside their other contacts
     LastingLinks,
+    /// Robots share their satellites' downlinks: in a quarter of the trials, or in all if this is the only stressor
+    Beams,
 }
 
 /// Adds up to [`MAX_STRESSOR_COUNT`] of `stressors`, which start before `until_s`.
@@ -51,6 +53,8 @@ pub fn add_stressors(scenario: &mut Scenario, stressors: &[Stressor], until_s: f
     if stressors.is_empty() {
         return;
     }
+    // Beams are part of the fleet, which already has them.
+    let stressors = Vec::from_iter(stressors.iter().copied().filter(|stressor| *stressor != Stressor::Beams));
     let stressor_count = random.random_range(0..=MAX_STRESSOR_COUNT);
     let selected: Vec<_> = stressors.sample(random, stressor_count).copied().collect();
     let mut injector = Injector { scenario, until_s, random };
@@ -84,6 +88,7 @@ pub fn add_stressors(scenario: &mut Scenario, stressors: &[Stressor], until_s: f
             }
             Stressor::RestartsBetweenPasses => injector.add_restarts_between_passes(),
             Stressor::LastingLinks => injector.add_lasting_link(),
+            Stressor::Beams => {}
         }
     }
     injector.add_final_visits();

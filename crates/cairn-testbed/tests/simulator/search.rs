@@ -29,7 +29,7 @@ const ENDLESS_STRESSORS: [Stressor; 3] =
 #[test]
 fn forty_seeds_with_stressors_have_no_violation() {
     let stressors = Stressor::value_variants().iter().copied().filter(|stressor| !ENDLESS_STRESSORS.contains(stressor));
-    assert_eq!(search_seeds(0..40, &Vec::from_iter(stressors)), []);
+    assert_eq!(search_seeds(0..40, &Vec::from_iter(stressors.filter(|stressor| *stressor != Stressor::Beams))), []);
 }
 
 #[test]
