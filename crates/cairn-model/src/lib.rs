@@ -19,6 +19,7 @@ pub mod header_codec;
 pub mod header_message;
 pub mod header_storage;
 pub mod item;
+pub mod item_run;
 pub mod known_coverage;
 pub mod message;
 pub mod observation;

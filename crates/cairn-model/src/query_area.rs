@@ -110,6 +110,11 @@ impl QueryArea {
         &self.region
     }
 
+    /// The cells whose centres lie in the ground.
+    pub fn inner_region(&self) -> &Region {
+        &self.inner_region
+    }
+
     /// Every matching observation has one of its [`Footprint::compute_touched_cells`] in this superset of `region`.
     pub fn search_region(&self) -> &Arc<Region> {
         &self.search_region

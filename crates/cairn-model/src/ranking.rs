@@ -16,18 +16,21 @@ mod corrections;
 mod quotas;
 mod repeats;
 mod slots;
+mod steps;
 
 use std::borrow::Borrow;
 use std::cmp::Reverse;
 
 use rustc_hash::FxHashSet;
 
+pub(crate) use self::candidates::prevent_underflow;
 use self::candidates::{Candidate, Membership, Valued};
 pub use self::candidates::{Candidates, Maxima, Repeats};
 pub use self::corrections::Correction;
 use self::corrections::Replacements;
 use self::quotas::SourceQuotas;
 use self::slots::SlotValues;
+pub use self::steps::{Contender, Steps};
 use crate::Timestamp;
 use crate::fleet::Fleet;
 use crate::footprint::Footprint;
@@ -100,6 +103,23 @@ pub struct KindCoverage {
     pub oldest_at: Option<Timestamp>,
 }
 
+/// The totals of some matching payloads of one kind.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct OmittedAmount {
+    pub item_count: usize,
+    pub size_bytes: u64,
+    /// For a distinct kind, the summed value per cell of the confirmed items that cover no cell of the region.
+    pub uncovering_value: f64,
+}
+
+/// The matching payloads that a [`crate::item_run::Pruner`] has not selected.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Omissions {
+    /// By [`KindId`], or empty.
+    pub by_kind: Vec<OmittedAmount>,
+    pub unknown_kind_count: usize,
+}
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Ranking {
     /// The items whose payloads are held, by descending `value`.
@@ -163,8 +183,7 @@ impl<'a> Members<'a> {
         repeats: Repeats,
     ) -> Self {
         candidates.assign_memberships(corrections, maxima, repeats);
-        let add_entry = |(count, bytes), entry: &Candidate| (count + 1, bytes + u64::from(entry.size_bytes));
-        let (required_count, required_bytes) = candidates.iter_required().fold((0, 0), add_entry);
+        let (required_count, required_bytes) = candidates.sum_required();
         let do_required_fit = candidates.query.is_within_limits(required_count, required_bytes);
         Self { candidates, corrections, do_required_fit }
     }
@@ -189,16 +208,20 @@ impl<'a> Members<'a> {
         self.candidates.compute_coverage()
     }
 
+    fn build_quotas(&self) -> Option<SourceQuotas> {
+        let confirmed = self.candidates.iter_required().filter(|entry| !entry.is_unconfirmed);
+        (!self.do_required_fit).then(|| SourceQuotas::new(self.candidates.query, confirmed))
+    }
+
     /// Returns the ranking without its `coverage`.
     pub fn rank_items(&self) -> Ranking {
         let Self { candidates, corrections, do_required_fit } = self;
         let limit = candidates.query.limit.unwrap_or(usize::MAX);
+        let items = Vec::with_capacity(candidates.entries.len().min(limit));
         let mut builder = RankingBuilder {
             candidates,
-            ranking: Ranking { items: Vec::with_capacity(candidates.entries.len().min(limit)), ..Ranking::default() },
-            quotas: (!do_required_fit).then(|| {
-                SourceQuotas::new(candidates.query, candidates.iter_required().filter(|entry| !entry.is_unconfirmed))
-            }),
+            ranking: Ranking { items, is_truncated: candidates.omits_listable_items(), ..Ranking::default() },
+            quotas: self.build_quotas(),
             size_bytes: 0,
             is_listed: vec![false; candidates.count_indexes()],
             replacements: Replacements::new(corrections),

@@ -8,6 +8,7 @@ mod centres;
 pub mod cover;
 mod distance;
 mod figures;
+pub(crate) mod local;
 mod quadtree;
 mod raster;
 

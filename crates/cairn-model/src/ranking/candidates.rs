@@ -9,7 +9,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::corrections::{Correction, Replacements};
 use super::repeats::{Extent, find_repeats};
 use super::slots::SlotWord;
-use super::{KindCoverage, Query, Selection};
+use super::steps::Contender;
+use super::{KindCoverage, Omissions, Query, Selection};
 use crate::Timestamp;
 use crate::clock::is_in_future;
 use crate::fleet::{Fleet, NodeId};
@@ -19,7 +20,12 @@ use crate::item::Item;
 use crate::query_area::{QueryArea, RESERVED_ITEM_COUNT};
 use crate::shape::cover::{GroundSample, StackedFootprint, mark_visible};
 use crate::shape::{Figures, Shape};
-use crate::value::{GainRule, KindId};
+use crate::value::{GainRule, Kind, KindId};
+
+/// The only observation of a cell adds value however old it is, so decay must not underflow to zero.
+pub fn prevent_underflow(kind: &Kind, cell_value: f64) -> f64 {
+    if kind.weight > 0.0 { cell_value.max(f64::MIN_POSITIVE) } else { 0.0 }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Membership {
@@ -34,6 +40,7 @@ pub enum Membership {
 }
 
 /// It copies what the ranking needs of its item, because reading items in rank order would miss the cache.
+#[derive(Clone)]
 pub struct Candidate {
     /// As [`super::RankedItem::index`].
     pub index: u32,
@@ -81,6 +88,11 @@ impl Candidate {
         self.precedence.total_cmp(&other.precedence).then_with(by_width)
     }
 
+    pub fn to_contender(&self) -> Contender {
+        let &Self { kind, cell_value, slot_count, captured_at, size_bytes, source, is_unconfirmed, .. } = self;
+        Contender { kind, cell_value, slot_count, captured_at, size_bytes, source: Some(source), is_unconfirmed }
+    }
+
     fn scale_value(&mut self, factor: f64) {
         self.cell_value *= factor;
         self.own_value *= factor;
@@ -113,6 +125,7 @@ impl PartialEq for Valued<'_> {
 impl Eq for Valued<'_> {}
 
 /// The slots of one kind in one tile.
+#[derive(Clone)]
 struct TileSlots {
     region_mask: CellMask,
     /// The index of the first of its consecutive words, once an item covers one.
@@ -120,18 +133,21 @@ struct TileSlots {
 }
 
 /// The queried ground, with the footprints of [`Candidates::entries`].
+#[derive(Clone)]
 struct Ground<'a> {
     shape: &'a Shape,
     figures: Figures,
 }
 
 /// The indexes in [`Candidates::entries`] of the maxima.
+#[derive(Clone)]
 pub struct Maxima(Vec<usize>);
 
 /// The result of [`find_repeats`] for [`Candidates::entries`].
 pub struct Repeats(Vec<(usize, f64)>);
 
 /// Takes items one at a time, so that a caller need not keep them. Each addition takes the next index, from 0.
+#[derive(Clone)]
 pub struct Candidates<'a> {
     region: &'a Region,
     /// `None` if only cells are known.
@@ -149,6 +165,7 @@ pub struct Candidates<'a> {
     /// The number of different [`SlotWord::index`] values in use.
     word_count: u32,
     slots_by_tile: FxHashMap<(Tile, Option<KindId>), TileSlots>,
+    omissions: Omissions,
 }
 
 impl<'a> Candidates<'a> {
@@ -177,6 +194,7 @@ impl<'a> Candidates<'a> {
             words: Vec::new(),
             word_count: 0,
             slots_by_tile: FxHashMap::default(),
+            omissions: Omissions::default(),
         }
     }
 
@@ -208,6 +226,31 @@ impl<'a> Candidates<'a> {
         self.pending.extend(candidate.map(|candidate| Candidate { word_range: 0..0, ..candidate }));
     }
 
+    /// Sets the totals of the matches that are not added. The ranking is right only if [`super::Steps`] rules all of them out.
+    pub fn set_omissions(&mut self, omissions: Omissions) {
+        self.omissions = omissions;
+    }
+
+    /// Returns the totals of the omitted items that an answer without limits would list, by kind.
+    fn iter_listable_omissions(&self, lists_all: bool) -> impl Iterator<Item = (usize, &super::OmittedAmount)> {
+        let by_kind = self.omissions.by_kind.iter().enumerate();
+        by_kind.filter(move |(index, _)| lists_all || self.fleet.model.kinds[*index].is_distinct)
+    }
+
+    /// Returns the number and the size of the required candidates, omitted ones included.
+    pub(super) fn sum_required(&self) -> (usize, u64) {
+        let omitted = self.iter_listable_omissions(false).map(|(_, amount)| (amount.item_count, amount.size_bytes));
+        let amounts = self.iter_required().map(|entry| (1, entry.size_bytes.into())).chain(omitted);
+        amounts.fold((0, 0), |(count, bytes), amount| (count + amount.0, bytes + amount.1))
+    }
+
+    /// Returns whether an answer without limits would list an omitted item.
+    pub(super) fn omits_listable_items(&self) -> bool {
+        let lists_all = self.query.selection == Selection::All;
+        (lists_all && self.omissions.unknown_kind_count > 0)
+            || self.iter_listable_omissions(lists_all).any(|(_, amount)| amount.item_count > 0)
+    }
+
     pub fn skip_index(&mut self) {
         self.extents.push(Extent::default());
     }
@@ -229,10 +272,8 @@ impl<'a> Candidates<'a> {
             self.append_words(tile, item.kind, |_| CellMask::from_iter([offset]));
         }
         let slot_count: u32 = self.words[start..].iter().map(|word| word.bits.count_ones()).sum();
-        // The only observation of a cell adds value however old it is, so decay must not underflow to zero.
         let kind = model.get_kind(item.kind);
-        let has_weight = kind.is_some_and(|kind| kind.weight > 0.0);
-        let cell_value = if has_weight { model.compute_value(item, self.now).max(f64::MIN_POSITIVE) } else { 0.0 };
+        let cell_value = kind.map_or(0.0, |kind| prevent_underflow(kind, model.compute_value(item, self.now)));
         let gain_rule = model.get_gain_rule(item).unwrap_or(GainRule::REDUNDANT);
         let is_in_future = is_in_future(item.captured_at, self.now);
         let is_required = gain_rule == GainRule::DISTINCT || (is_in_future && kind.is_some());
@@ -276,6 +317,15 @@ impl<'a> Candidates<'a> {
 
     pub(super) fn iter_required(&self) -> impl Iterator<Item = &Candidate> {
         self.entries.iter().filter(|entry| entry.membership == Membership::Required)
+    }
+
+    pub(super) fn get_extent(&self, candidate: &Candidate) -> &Extent {
+        &self.extents[candidate.index as usize]
+    }
+
+    /// Returns the index of the first word of each kind in each tile.
+    pub(super) fn iter_first_words(&self) -> impl Iterator<Item = ((Tile, Option<KindId>), u32)> {
+        self.slots_by_tile.iter().filter_map(|(key, slots)| Some((*key, slots.first_word_index?)))
     }
 
     pub(super) fn count_indexes(&self) -> usize {
@@ -441,6 +491,8 @@ impl<'a> Candidates<'a> {
                 coverage.oldest_at = Some(coverage.oldest_at.unwrap_or(Timestamp::MAX).min(entry.captured_at));
             }
         }
+        self.iter_listable_omissions(lists_all)
+            .for_each(|(index, amount)| by_kind[index].item_count += amount.item_count);
         let pending = self.pending.iter().filter(|entry| lists_all || entry.membership != Membership::Superseded);
         pending.filter_map(|entry| entry.kind).for_each(|kind| by_kind[usize::from(kind.0)].pending_count += 1);
         if let Some(Ground { shape, figures }) = self.ground.as_ref().filter(|_| !self.entries.is_empty()) {

@@ -60,16 +60,31 @@ impl SourceQuotas {
         quotas
     }
 
+    /// Returns whether one more item of `source`, of `size_bytes`, is within the quota of the amount that `select` returns.
+    fn is_within_quota(&self, source: NodeId, size_bytes: u32, select: fn(Amount) -> u64) -> bool {
+        let SourceAmounts { required, listed: mut increased } =
+            self.by_source.get(&source).copied().unwrap_or_default();
+        increased.add_item(size_bytes.into());
+        let limit = select(self.limits);
+        select(increased) <= limit.div_ceil(2) || select(increased) + select(self.required) - select(required) <= limit
+    }
+
     pub fn has_room(&self, candidate: &Candidate) -> bool {
-        let SourceAmounts { required, listed } = self.by_source.get(&candidate.source).copied().unwrap_or_default();
-        let mut increased = listed;
-        increased.add_item(candidate.size_bytes.into());
-        let is_within_quota = |select: fn(Amount) -> u64| {
-            let limit = select(self.limits);
-            select(increased) <= limit.div_ceil(2)
-                || select(increased) + select(self.required) - select(required) <= limit
+        !self.is_count_exhausted(candidate.source)
+            && self.is_within_quota(candidate.source, candidate.size_bytes, |amount| amount.size_bytes)
+    }
+
+    pub fn is_count_exhausted(&self, source: NodeId) -> bool {
+        !self.is_within_quota(source, 0, |amount| amount.item_count)
+    }
+
+    /// Returns the sources that have taken over half of a limit.
+    pub fn iter_large_sources(&self) -> impl Iterator<Item = NodeId> {
+        let Amount { item_count, size_bytes } = self.limits;
+        let is_large = move |listed: Amount| {
+            listed.item_count > item_count.div_ceil(2) || listed.size_bytes > size_bytes.div_ceil(2)
         };
-        is_within_quota(|amount| amount.item_count) && is_within_quota(|amount| amount.size_bytes)
+        self.by_source.iter().filter(move |(_, amounts)| is_large(amounts.listed)).map(|(source, _)| *source)
     }
 
     /// Counts `candidate` as listed if its source has room, and returns whether it has.

@@ -9,7 +9,7 @@ use super::candidates::{Candidate, Membership};
 use crate::footprint::{Footprint, Outline};
 use crate::grid::Position;
 use crate::shape::METRES_PER_DEGREE;
-use crate::value::GainRule;
+use crate::value::{GainRule, KindId};
 
 /// Reports of one place differ by about this much through the errors of satellite positioning.
 const MIN_TOLERANCE_M: f64 = 5.0;
@@ -61,6 +61,13 @@ impl Extent {
         (size_class as u8, self.centre.lat_e7 >> shift, self.centre.lon_e7 >> (shift + 1))
     }
 
+    /// Only reports with one key can repeat each other.
+    pub fn get_bucket_key(&self, kind: Option<KindId>, is_in_future: bool) -> u64 {
+        let (size_class, row, column) = self.get_bucket();
+        let class = u32::from_le_bytes([size_class, kind.map_or(0, |kind| kind.0), is_in_future.into(), 0]);
+        u64::from(class) << 40 | (row as u64 & 0xf_ffff) << 20 | column as u64 & 0xf_ffff
+    }
+
     fn is_same_ground(&self, other: &Self) -> bool {
         // Unlike `f32::min`, this is one instruction.
         let tolerance_m = if self.tolerance_m < other.tolerance_m { self.tolerance_m } else { other.tolerance_m };
@@ -87,12 +94,7 @@ pub fn find_repeats(candidates: &[Candidate], extents: &[Extent]) -> Vec<(usize,
         (candidates.iter().zip(0_u32..))
             .filter(|(entry, _)| entry.gain_rule == GainRule::DISTINCT && entry.membership != Membership::Superseded)
             .filter(|(entry, _)| !entry.is_unconfirmed)
-            .map(|(entry, index)| {
-                let (size_class, row, column) = get_extent(entry).get_bucket();
-                let kind = entry.kind.map_or(0, |kind| kind.0);
-                let class = u32::from_le_bytes([size_class, kind, entry.is_in_future.into(), 0]);
-                (u64::from(class) << 40 | (row as u64 & 0xf_ffff) << 20 | column as u64 & 0xf_ffff, index)
-            }),
+            .map(|(entry, index)| (get_extent(entry).get_bucket_key(entry.kind, entry.is_in_future), index)),
     );
     keys.sort_unstable_by_key(|(bucket, _)| *bucket);
     // Of one bucket: the extent of the most valuable report of each ground, and each report with the index of its ground.

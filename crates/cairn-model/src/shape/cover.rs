@@ -8,6 +8,7 @@ use super::Shape;
 use super::distance::METRES_PER_DEGREE;
 use super::figures::Figures;
 use super::quadtree::{Descent, FigureBits, Quadtree, Settings, Square};
+use crate::grid::Position;
 
 /// Footprints and ground are widened by more than half the diagonal of a leaf, so that even a point contains the centre
 /// of one. A footprint that adds a disc of ground 2 m wide is always found.
@@ -145,14 +146,14 @@ impl GroundSample {
         (share.min(1.0) * 1e4).round() / 1e4
     }
 
+    fn get_settings(&self) -> Settings {
+        let leaf_size_m = LEAF_ROW_COUNT as f64 * self.spacing_m;
+        Settings { leaf_size_m, ground_margin_m: self.ground_margin_m, footprint_margin_m: 0.0 }
+    }
+
     /// Returns the area of the ground in `footprints`, or of all of it.
     fn measure_area_m2(&self, figures: &Figures, footprints: Option<&[u32]>) -> f64 {
-        let settings = Settings {
-            leaf_size_m: LEAF_ROW_COUNT as f64 * self.spacing_m,
-            ground_margin_m: self.ground_margin_m,
-            footprint_margin_m: 0.0,
-        };
-        let mut area_m2 = 0.0;
+        let (settings, mut area_m2) = (self.get_settings(), 0.0);
         Quadtree::visit_squares(figures, footprints.unwrap_or_default().iter().copied(), settings, |tree, square| {
             let is_covered = footprints.is_none() || square.is_covered();
             let point_count = if !is_covered && !square.has_footprints() {
@@ -171,6 +172,21 @@ impl GroundSample {
         });
         area_m2
     }
+}
+
+/// Returns the points at which the [`GroundSample`] of `ground` tests footprints.
+pub fn list_sample_positions(ground: &Shape) -> Vec<Position> {
+    let (figures, mut positions) = (Figures::new(ground), Vec::new());
+    Quadtree::visit_squares(&figures, [], GroundSample::new(ground, &figures).get_settings(), |tree, square| {
+        if square.level == 0 {
+            let points = draw_points(square);
+            let on_ground =
+                points.into_iter().zip(tree.test_ground(square, &points)).filter(|(_, is_on_ground)| *is_on_ground);
+            positions.extend(on_ground.map(|(point, _)| figures.to_position(point)));
+        }
+        Descent::All
+    });
+    positions
 }
 
 /// Returns a pseudo-random point in each of the equal parts of `leaf`. Their centres would misjudge evenly spaced strips.

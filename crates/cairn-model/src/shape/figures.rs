@@ -6,6 +6,7 @@ use geo::{Coord, Line};
 
 use super::{METRES_PER_DEGREE, Shape, shift_longitude};
 use crate::footprint::Footprint;
+use crate::grid::Position;
 use crate::query_area::RESERVED_ITEM_COUNT;
 
 /// Coordinates are in 1e-7 degrees, as in headers, and distances in 1e-7 degrees of latitude.
@@ -98,6 +99,12 @@ impl Figures {
     fn convert_point(&self, point: Coord, figure_longitude: f64) -> [i32; 2] {
         let x = point.x - shift_longitude(self.origin_longitude, figure_longitude);
         [x, point.y].map(|degrees| (degrees * UNITS_PER_DEGREE) as i32)
+    }
+
+    /// The inverse of [`Self::convert_point`].
+    pub(super) fn to_position(&self, point: Coord) -> Position {
+        let Coord { x, y } = point / UNITS_PER_DEGREE;
+        Position::from_coord(Coord { x: x + self.origin_longitude, y: y.clamp(-90.0, 90.0) })
     }
 
     fn finish_figure(&mut self, start: usize, reach_m: f64, is_filled: bool) {

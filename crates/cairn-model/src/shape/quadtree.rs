@@ -375,7 +375,8 @@ fn truncate_after_selected(bits: &mut FigureBits, selected: &[u64]) -> bool {
 }
 
 /// Returns whether `segment` crosses `edge`. A vertex on the segment counts for exactly one of its edges if they cross it.
-fn is_crossed(edge: Line, segment: Line) -> bool {
+#[inline]
+pub(super) fn is_crossed(edge: Line, segment: Line) -> bool {
     let is_left =
         |line: Line, point: Coord| line.dx() * (point.y - line.start.y) > line.dy() * (point.x - line.start.x);
     is_left(segment, edge.start) != is_left(segment, edge.end)

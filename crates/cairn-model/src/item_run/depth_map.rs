@@ -1,0 +1,221 @@
+//! Which scans the more valuable ones of their kind certainly hide: a depth buffer over the queried ground.
+//!
+//! Each square has the highest precedence of a scan that covers all of it. A scan is hidden if that exceeds its own in every
+//! square of the ground that it touches. The test is conservative, and `shape::cover` decides the scans that pass it.
+
+use std::ops::RangeInclusive;
+
+use geo::Coord;
+use rustc_hash::FxHashMap;
+
+use crate::grid::{Position, Resolution};
+use crate::shape::Shape;
+use crate::shape::local::{Contact, FlatMap, LocalShape, METRES_PER_UNIT, subtract_longitude};
+
+/// A square is 19 m high at resolution 10.
+const SQUARES_PER_EDGE: f64 = 4.0;
+/// Squares are allocated in patches with this many rows and columns.
+const PATCH_WIDTH: usize = 32;
+/// Exceeds the margins by which `shape::cover` widens footprints and the ground.
+const MARGIN_M: f64 = 1.5;
+
+/// The depth of a square outside the ground is infinite.
+type Patch = [[f32; PATCH_WIDTH]; PATCH_WIDTH];
+
+/// A disc in the coordinates of the squares, in which it is an ellipse.
+#[derive(Clone, Copy)]
+struct Ellipse {
+    centre: Coord,
+    /// In rows.
+    radius: f64,
+    columns_per_row: f64,
+}
+
+impl Ellipse {
+    fn get_rows(&self) -> RangeInclusive<i32> {
+        floor(self.centre.y - self.radius)..=floor(self.centre.y + self.radius)
+    }
+
+    fn get_columns(&self) -> RangeInclusive<i32> {
+        let half_width = self.radius * self.columns_per_row;
+        floor(self.centre.x - half_width)..=floor(self.centre.x + half_width)
+    }
+
+    /// Returns the ends of the chord that is `offset` rows from the centre. They coincide outside the ellipse.
+    #[inline]
+    fn compute_chord(&self, offset: f64) -> (f64, f64) {
+        let half_width = (self.radius * self.radius - offset * offset).max(0.0).sqrt() * self.columns_per_row;
+        (self.centre.x - half_width, self.centre.x + half_width)
+    }
+
+    /// Returns the first column and the end of the squares of `row` that it touches.
+    #[inline]
+    fn find_touched_columns(&self, row: i32) -> (i32, i32) {
+        let (west, east) = self.compute_chord(((f64::from(row) + 0.5 - self.centre.y).abs() - 0.5).max(0.0));
+        (floor(west), floor(east) + 1)
+    }
+
+    /// The same for the squares that it covers.
+    #[inline]
+    fn find_covered_columns(&self, row: i32) -> (i32, i32) {
+        let (west, east) = self.compute_chord((f64::from(row) + 0.5 - self.centre.y).abs() + 0.5);
+        (floor(west) + 1, floor(east))
+    }
+}
+
+/// Unlike `f64::floor`, it needs no call on the baseline of x86-64.
+#[inline]
+fn floor(number: f64) -> i32 {
+    let truncated = number as i32;
+    truncated - i32::from(number < f64::from(truncated))
+}
+
+/// The squares of one ground.
+struct Grid<'a> {
+    ground: &'a Shape,
+    origin: Position,
+    /// The size of a square, in units of longitude and latitude.
+    square_units: Coord,
+    height_m: f64,
+}
+
+impl Grid<'_> {
+    fn get_position(&self, point: Coord) -> Position {
+        let offset = Coord { x: point.x * self.square_units.x, y: point.y * self.square_units.y } / 1e7;
+        let Coord { x, y } = self.origin.to_coord() + offset;
+        Position::from_coord(Coord { x, y: y.clamp(-90.0, 90.0) })
+    }
+
+    /// Returns the width and the height of a square on `map`.
+    fn get_size_m(&self, map: &FlatMap) -> Coord {
+        Coord { x: self.square_units.x * map.get_x_scale() * METRES_PER_UNIT, y: self.height_m }
+    }
+
+    fn build_patch(&self, (patch_column, patch_row): (i32, i32)) -> Box<Patch> {
+        let half_width = PATCH_WIDTH as f64 / 2.0;
+        let corner = Coord { x: f64::from(patch_column), y: f64::from(patch_row) } * PATCH_WIDTH as f64;
+        let map = FlatMap::new(self.get_position(corner + Coord { x: half_width, y: half_width }));
+        let size_m = self.get_size_m(&map);
+        let diagonal_m = size_m.x.hypot(size_m.y);
+        let radius_m = diagonal_m / 2.0 + MARGIN_M;
+        let ground = LocalShape::new(self.ground, &map, half_width * diagonal_m, radius_m);
+        let compute_depth = |column: usize, row: usize| {
+            let [x, y] = [column, row].map(|index| index as f64 + 0.5 - half_width);
+            let contact = ground.test_disc(Coord { x: x * size_m.x, y: y * size_m.y }, radius_m);
+            if contact == Contact::Disjoint { f32::INFINITY } else { f32::NEG_INFINITY }
+        };
+        Box::new(std::array::from_fn(|row| std::array::from_fn(|column| compute_depth(column, row))))
+    }
+}
+
+pub struct DepthMap<'a> {
+    grid: Grid<'a>,
+    patches: FxHashMap<(i32, i32), Box<Patch>>,
+}
+
+impl<'a> DepthMap<'a> {
+    /// `origin` is a position near `ground`, and not at a pole.
+    pub fn new(ground: &'a Shape, origin: Position, resolution: Resolution) -> Self {
+        let height_m = resolution.edge_length_m() / SQUARES_PER_EDGE;
+        let square_units = Coord { x: 1.0 / FlatMap::new(origin).get_x_scale(), y: 1.0 } * (height_m / METRES_PER_UNIT);
+        Self { grid: Grid { ground, origin, square_units, height_m }, patches: FxHashMap::default() }
+    }
+
+    /// The centre of `map` is near `position`.
+    fn build_ellipse(&self, map: &FlatMap, position: Position, radius_m: f64) -> Ellipse {
+        let Grid { origin, square_units, height_m, .. } = self.grid;
+        let x = subtract_longitude(position.lon_e7, origin.lon_e7) as f64 / square_units.x;
+        Ellipse {
+            centre: Coord { x, y: f64::from(position.lat_e7 - origin.lat_e7) / square_units.y },
+            radius: radius_m.max(0.0) / height_m,
+            columns_per_row: height_m / self.grid.get_size_m(map).x,
+        }
+    }
+
+    /// Passes the squares that `find_columns` returns for each row of `ellipse` to `visit`, with the column and the row of
+    /// the first. Stops, and returns false, if `visit` does.
+    #[inline]
+    fn visit_spans(
+        &mut self,
+        ellipse: Ellipse,
+        find_columns: impl Fn(&Ellipse, i32) -> (i32, i32),
+        mut visit: impl FnMut(&mut [f32], i32, i32) -> bool,
+    ) -> bool {
+        const WIDTH: i32 = PATCH_WIDTH as i32;
+        let (rows, columns) = (ellipse.get_rows(), ellipse.get_columns());
+        for patch_row in rows.start().div_euclid(WIDTH)..=rows.end().div_euclid(WIDTH) {
+            for patch_column in columns.start().div_euclid(WIDTH)..=columns.end().div_euclid(WIDTH) {
+                let (key, west, south) = ((patch_column, patch_row), patch_column * WIDTH, patch_row * WIDTH);
+                let patch = self.patches.entry(key).or_insert_with(|| self.grid.build_patch(key));
+                for row in south.max(*rows.start())..(south + WIDTH).min(rows.end() + 1) {
+                    let (start, end) = find_columns(&ellipse, row);
+                    let (start, end) = (start.max(west), end.min(west + WIDTH));
+                    let depths = &mut patch[(row - south) as usize];
+                    if start < end && !visit(&mut depths[(start - west) as usize..(end - west) as usize], start, row) {
+                        return false;
+                    }
+                }
+            }
+        }
+        true
+    }
+
+    /// `tolerance_m` is that of `map` for the disc. So it is in the following methods.
+    pub fn is_disc_hidden(
+        &mut self,
+        (map, tolerance_m): (&FlatMap, f64),
+        position: Position,
+        radius_m: f64,
+        precedence: f64,
+    ) -> bool {
+        let depth = (precedence as f32).next_up();
+        let ellipse = self.build_ellipse(map, position, radius_m + tolerance_m + MARGIN_M);
+        // A fold has no branch, and so is vectorized.
+        let is_span_hidden =
+            |span: &mut [f32], _, _| span.iter().fold(true, |is_hidden, other| is_hidden & (*other > depth));
+        self.visit_spans(ellipse, Ellipse::find_touched_columns, is_span_hidden)
+    }
+
+    /// Returns a precedence below which every disc inside the given one is hidden.
+    pub fn find_min_depth(&mut self, (map, tolerance_m): (&FlatMap, f64), position: Position, radius_m: f64) -> f64 {
+        let ellipse = self.build_ellipse(map, position, radius_m + tolerance_m + MARGIN_M);
+        let mut min_depth = f32::INFINITY;
+        self.visit_spans(ellipse, Ellipse::find_touched_columns, |span, _, _| {
+            min_depth = span.iter().fold(min_depth, |min, depth| if *depth < min { *depth } else { min });
+            true
+        });
+        min_depth.into()
+    }
+
+    pub fn draw_disc(
+        &mut self,
+        (map, tolerance_m): (&FlatMap, f64),
+        position: Position,
+        radius_m: f64,
+        precedence: f64,
+    ) {
+        let (depth, ellipse) =
+            ((precedence as f32).next_down(), self.build_ellipse(map, position, radius_m - tolerance_m));
+        self.visit_spans(ellipse, Ellipse::find_covered_columns, |span, _, _| {
+            span.iter_mut().for_each(|other| *other = if depth > *other { depth } else { *other });
+            true
+        });
+    }
+
+    /// `shape` lies within `radius_m` of `position`.
+    pub fn draw_shape(&mut self, shape: &Shape, position: Position, radius_m: f64, precedence: f64) {
+        let (depth, map) = ((precedence as f32).next_down(), FlatMap::new(position));
+        let (ellipse, size_m) = (self.build_ellipse(&map, position, radius_m), self.grid.get_size_m(&map));
+        let square_radius_m = size_m.x.hypot(size_m.y) / 2.0;
+        let local = LocalShape::new(shape, &map, radius_m, square_radius_m);
+        self.visit_spans(ellipse, Ellipse::find_covered_columns, |span, first_column, row| {
+            for (other, column) in span.iter_mut().zip(first_column..).filter(|(other, _)| depth > **other) {
+                let offset = Coord { x: f64::from(column) + 0.5, y: f64::from(row) + 0.5 } - ellipse.centre;
+                if local.contains_disc(Coord { x: offset.x * size_m.x, y: offset.y * size_m.y }, square_radius_m) {
+                    *other = depth;
+                }
+            }
+            true
+        });
+    }
+}

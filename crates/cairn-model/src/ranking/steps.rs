@@ -1,0 +1,235 @@
+//! A finished ranking as a test of the items that it has not seen: could adding one of them change it?
+//!
+//! Such an item is no correction, has none and is not dated in the future. If it is a scan, it is redundant. It changes the
+//! ranking only if it would be listed at some step, takes part in a listed item's repeats, or claims part of a source's quota.
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::candidates::{Candidate, Candidates, Membership};
+use super::quotas::SourceQuotas;
+use super::repeats::Extent;
+use super::{Members, Ranking, Selection};
+use crate::Timestamp;
+use crate::fleet::NodeId;
+use crate::footprint::Footprint;
+use crate::grid::{Cell, Tile, iter_bits};
+use crate::value::{GainRule, KindId, KindSet, MAX_KIND_COUNT};
+
+/// Gains that are summed in another order differ by less than this share.
+const ROUNDING_SHARE: f64 = 1e-12;
+
+/// One item, or the bounds of several of one kind: their largest values and time, and their smallest size.
+#[derive(Clone, Copy)]
+pub struct Contender {
+    pub kind: Option<KindId>,
+    pub cell_value: f64,
+    pub slot_count: u32,
+    pub captured_at: Timestamp,
+    pub size_bytes: u32,
+    /// `None` if it may be any.
+    pub source: Option<NodeId>,
+    /// False if it may be confirmed.
+    pub is_unconfirmed: bool,
+}
+
+impl Contender {
+    pub fn get_own_value(&self) -> f64 {
+        f64::from(self.slot_count) * self.cell_value
+    }
+}
+
+/// The parts of a ranking, from its last.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Stage {
+    End,
+    Superseded,
+    Redundant { is_confirmed: bool },
+    Required { is_confirmed: bool },
+    Greedy,
+}
+
+/// A position in the ranking at which another item could be listed.
+struct Step {
+    /// These three are of the item that is listed there. `value` is its gain in [`Stage::Greedy`], and else its own value.
+    stage: Stage,
+    value: f64,
+    captured_at: Timestamp,
+    /// What `max_bytes` leaves at this position.
+    remaining_bytes: u64,
+}
+
+impl Step {
+    fn get_min_gain(&self) -> f64 {
+        if self.stage == Stage::Greedy { self.value * (1.0 - ROUNDING_SHARE) } else { 0.0 }
+    }
+}
+
+/// The least value and the earliest time of some distinct candidates that could be listed. Their repeats depend only on the
+/// items of their bucket that reach one of the two.
+#[derive(Clone, Copy)]
+struct RepeatBounds {
+    cell_value: f64,
+    captured_at: Timestamp,
+}
+
+impl RepeatBounds {
+    const NONE: Self = Self { cell_value: f64::INFINITY, captured_at: Timestamp::MAX };
+
+    fn add_candidate(&mut self, candidate: &Candidate) {
+        self.cell_value = self.cell_value.min(candidate.cell_value);
+        self.captured_at = self.captured_at.min(candidate.captured_at);
+    }
+
+    fn contains(&self, contender: &Contender) -> bool {
+        contender.cell_value >= self.cell_value || contender.captured_at >= self.captured_at
+    }
+}
+
+pub struct Steps {
+    steps: Vec<Step>,
+    distinct_kinds: KindSet,
+    do_redundant_compete: bool,
+    lists_all: bool,
+    max_bytes: u64,
+    /// By slot: each step that has raised its value, with the new value.
+    raises: FxHashMap<u32, SmallVec<[(u32, f64); 2]>>,
+    /// The slot of the first cell of each tile.
+    first_slots: FxHashMap<(Tile, Option<KindId>), u32>,
+    /// The sources that have used up their share of `limit`, each with the number of steps at which it had room.
+    exhausted_sources: FxHashMap<NodeId, usize>,
+    /// The sources that have over half of a limit, because the others seemed not to need it.
+    large_sources: Vec<NodeId>,
+    /// By the key of a bucket of repeats.
+    repeat_bounds: FxHashMap<u64, RepeatBounds>,
+    /// The same over all buckets, by [`KindId`].
+    kind_bounds: [RepeatBounds; MAX_KIND_COUNT],
+}
+
+impl Steps {
+    /// `members` was made from a clone of `candidates`, and `ranking` from `members`.
+    pub fn new(candidates: &Candidates, members: &Members, ranking: &Ranking) -> Self {
+        let query = candidates.query;
+        let mut steps = Self {
+            steps: Vec::with_capacity(ranking.items.len() + 1),
+            distinct_kinds: candidates.fleet.model.get_distinct_kinds(),
+            do_redundant_compete: !members.do_required_fit,
+            lists_all: query.selection == Selection::All,
+            max_bytes: query.max_bytes.unwrap_or(u64::MAX),
+            raises: FxHashMap::default(),
+            first_slots: candidates.iter_first_words().map(|(key, word_index)| (key, 64 * word_index)).collect(),
+            exhausted_sources: FxHashMap::default(),
+            large_sources: Vec::new(),
+            repeat_bounds: FxHashMap::default(),
+            kind_bounds: [RepeatBounds::NONE; MAX_KIND_COUNT],
+        };
+        steps.replay_ranking(members, ranking);
+        for (entry, member) in candidates.entries.iter().zip(&members.candidates.entries) {
+            let has_repeats =
+                member.membership != Membership::Superseded && !entry.is_unconfirmed && !entry.is_in_future;
+            if let Some(kind) = entry.kind.filter(|_| has_repeats && steps.distinct_kinds.contains(entry.kind))
+                && steps.may_be_listed(&entry.to_contender(), iter_slots(candidates, entry).map(Some))
+            {
+                let key = candidates.get_extent(entry).get_bucket_key(entry.kind, false);
+                steps.repeat_bounds.entry(key).or_insert(RepeatBounds::NONE).add_candidate(entry);
+                steps.kind_bounds[usize::from(kind.0)].add_candidate(entry);
+            }
+        }
+        steps
+    }
+
+    fn replay_ranking(&mut self, members: &Members, ranking: &Ranking) {
+        let (candidates, mut quotas, mut remaining_bytes) =
+            (&members.candidates, members.build_quotas(), self.max_bytes);
+        for (ranked, step_index) in ranking.items.iter().zip(0..) {
+            let index = candidates.entries.partition_point(|entry| (entry.index as usize) < ranked.index);
+            let (entry, is_confirmed) = (&candidates.entries[index], !ranked.is_unconfirmed);
+            let (stage, value) = match entry.membership {
+                _ if ranked.value > 0.0 => (Stage::Greedy, ranked.value),
+                Membership::Required => (Stage::Required { is_confirmed }, entry.with_own_value().0),
+                Membership::Redundant => (Stage::Redundant { is_confirmed }, entry.with_own_value().0),
+                Membership::Superseded => (Stage::Superseded, 0.0),
+            };
+            self.steps.push(Step { stage, value, captured_at: entry.captured_at, remaining_bytes });
+            remaining_bytes -= u64::from(entry.size_bytes);
+            for slot in iter_slots(candidates, entry).filter(|_| stage == Stage::Greedy && !entry.is_in_future) {
+                let raises = self.raises.entry(slot).or_default();
+                if raises.last().is_none_or(|(_, value)| entry.cell_value > *value) {
+                    raises.push((step_index, entry.cell_value));
+                }
+            }
+            if let Some(quotas) = &mut quotas
+                && quotas.try_take(entry)
+                && quotas.is_count_exhausted(entry.source)
+            {
+                self.exhausted_sources.insert(entry.source, self.steps.len());
+            }
+        }
+        if candidates.query.limit.is_none_or(|limit| ranking.items.len() < limit) {
+            self.steps.push(Step { stage: Stage::End, value: 0.0, captured_at: 0, remaining_bytes });
+        }
+        self.large_sources = quotas.iter().flat_map(SourceQuotas::iter_large_sources).collect();
+    }
+
+    /// Returns false only if the item is not listed and changes no quota. `cells` include those of its slots.
+    pub fn may_change_ranking(&self, contender: &Contender, cells: impl Iterator<Item = Cell>) -> bool {
+        let is_required = self.distinct_kinds.contains(contender.kind) && !contender.is_unconfirmed;
+        let claims_quota = is_required
+            && u64::from(contender.size_bytes) <= self.max_bytes
+            && self.large_sources.iter().any(|source| Some(*source) != contender.source);
+        let find_slot = |cell: Cell| {
+            let (tile, offset) = cell.split();
+            self.first_slots.get(&(tile, contender.kind)).map(|first| first + u32::from(offset))
+        };
+        claims_quota || self.may_be_listed(contender, cells.map(find_slot))
+    }
+
+    /// Returns false only if the item is not among the repeats that decide the value of a candidate which could be listed.
+    /// Without its `footprint`, it may lie anywhere.
+    pub fn may_change_repeats(&self, contender: &Contender, footprint: Option<Footprint>) -> bool {
+        let is_in_bucket_bounds = |footprint| {
+            let bounds = self.repeat_bounds.get(&Extent::new(footprint).get_bucket_key(contender.kind, false));
+            bounds.is_some_and(|bounds| bounds.contains(contender))
+        };
+        contender.kind.is_some_and(|kind| self.kind_bounds[usize::from(kind.0)].contains(contender))
+            && footprint.is_none_or(is_in_bucket_bounds)
+    }
+
+    /// `slots` has `None` for a slot that no candidate covers.
+    fn may_be_listed(&self, contender: &Contender, slots: impl Iterator<Item = Option<u32>>) -> bool {
+        let fitting_count = self.steps.partition_point(|step| step.remaining_bytes >= u64::from(contender.size_bytes));
+        let allowed_count = contender.source.and_then(|source| self.exhausted_sources.get(&source).copied());
+        let steps = &self.steps[..fitting_count.min(allowed_count.unwrap_or(usize::MAX))];
+        let Some(last) = steps.last() else { return false };
+        let (is_distinct, is_confirmed) = (self.distinct_kinds.contains(contender.kind), !contender.is_unconfirmed);
+        let own_value = contender.get_own_value();
+        let stage = if is_distinct { Stage::Required { is_confirmed } } else { Stage::Redundant { is_confirmed } };
+        if (is_distinct || self.lists_all)
+            && (stage, own_value, contender.captured_at) >= (last.stage, last.value, last.captured_at)
+        {
+            return true;
+        }
+        let competes = is_confirmed && own_value > 0.0 && (is_distinct || self.do_redundant_compete);
+        if !competes || own_value < last.get_min_gain() {
+            return false;
+        }
+        // Its gain falls only after a raise, and the gain that it needs falls at every step.
+        let rule = if is_distinct { GainRule::DISTINCT } else { GainRule::REDUNDANT };
+        let find_raises = |slot: Option<u32>| slot.and_then(|slot| self.raises.get(&slot)).map_or(&[][..], |it| it);
+        let raises: SmallVec<[&[(u32, f64)]; 32]> = slots.map(find_raises).collect();
+        let raising_steps = raises.iter().flat_map(|raises| raises.iter().map(|(step_index, _)| *step_index as usize));
+        raising_steps.filter(|index| *index < steps.len()).chain([steps.len() - 1]).any(|step_index| {
+            let compute_gain = |raises: &&[(u32, f64)]| {
+                let earlier = raises.iter().take_while(|(index, _)| (*index as usize) < step_index);
+                rule.compute_gain(contender.cell_value, earlier.last().map_or(0.0, |(_, value)| *value))
+            };
+            let gain = raises.iter().map(compute_gain).sum::<f64>().min(own_value);
+            gain > 0.0 && gain >= steps[step_index].get_min_gain()
+        })
+    }
+}
+
+fn iter_slots(candidates: &Candidates, entry: &Candidate) -> impl Iterator<Item = u32> {
+    let words = candidates.get_words(entry).iter().map(|word| (word.index, word.bits));
+    words.flat_map(|(index, bits)| iter_bits(bits).map(move |bit| 64 * index + bit as u32))
+}
