@@ -10,6 +10,7 @@ mod transport;
 mod types {
     pub mod budget;
     pub mod intent;
+    pub mod missing;
     pub mod observation;
     pub mod properties;
     pub mod query;
@@ -23,6 +24,7 @@ pub use limits::{AnswerLimits, Shortfall, ShortfallReason, Shortfalls};
 pub use time::parse_end_time;
 pub use types::budget::*;
 pub use types::intent::*;
+pub use types::missing::*;
 pub use types::observation::*;
 pub use types::properties::Properties;
 pub use types::query::*;

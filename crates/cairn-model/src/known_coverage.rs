@@ -2,22 +2,26 @@
 //!
 //! The *value* of a set of observations is the sum, over each kind and each cell of the region, of the largest value
 //! among those that cover the cell. Entry recall is the share on board of the value that other robots have added to
-//! this robot's own observations.
+//! this robot's own observations. Its estimate also counts as missing the ground that only missing scans cover.
 
+mod ground;
 mod missing;
 mod unknown;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::ground::{GroundGap, ScanGround};
 pub use self::missing::MissingPayload;
 pub use self::unknown::UploadGap;
 use crate::Timestamp;
 use crate::alias::StreamId;
 use crate::clock::is_in_future;
 use crate::fleet::{Fleet, NodeId};
+use crate::footprint::Footprint;
 use crate::grid::{CellMask, Coverage, Region, TILE_CELL_COUNT, Tile};
 use crate::header_codec::Summary;
 use crate::item::Item;
+use crate::shape::Shape;
 use crate::value::KindId;
 
 /// An observation that is dated in the future counts as this many half-lives old, so that it hides no other.
@@ -74,6 +78,8 @@ pub struct KindAmounts {
     pub own_value: f64,
     /// What other robots are expected to have added to `known` since the newest capture that is known.
     pub unknown_value: f64,
+    /// The value of the ground that only missing scans cover, in cells that have other scans on board.
+    pub gap_value: f64,
 }
 
 /// The fields that an item and a summary share.
@@ -105,6 +111,8 @@ pub struct KnownCoverage<'a> {
     superseded_ids: FxHashSet<u64>,
     /// `None` unless [`Self::with_missing`] was called.
     missing: Option<Vec<MissingPayload>>,
+    /// `None` unless [`Self::with_ground`] was called.
+    ground: Option<ScanGround<'a>>,
 }
 
 impl<'a> KnownCoverage<'a> {
@@ -122,7 +130,14 @@ impl<'a> KnownCoverage<'a> {
             scan_ids: FxHashSet::default(),
             superseded_ids: FxHashSet::default(),
             missing: None,
+            ground: None,
         }
+    }
+
+    /// Compares the footprints of scans on `shape`, whose cells are the region. Otherwise only cells count.
+    #[must_use]
+    pub fn with_ground(self, shape: &'a Shape) -> Self {
+        Self { ground: Some(ScanGround::new(shape)), ..self }
     }
 
     /// Notes that the observations `id_prefixes` have corrections. If it has already added one of them as a scan, it removes
@@ -136,6 +151,7 @@ impl<'a> KnownCoverage<'a> {
             *self = Self {
                 superseded_ids,
                 missing,
+                ground: self.ground.as_ref().map(|ground| ScanGround::new(ground.shape)),
                 ..Self::new(self.region, self.fleet, self.node, self.now, self.upload_gap)
             };
         }
@@ -145,6 +161,11 @@ impl<'a> KnownCoverage<'a> {
 
     /// Adds a payload if `is_on_board`, and else a header.
     pub fn add_item(&mut self, item: &Item, is_on_board: bool) {
+        self.add_match(item, item.get_footprint(), is_on_board);
+    }
+
+    /// As [`Self::add_item`], for an item of a query, which lacks its outline.
+    pub fn add_match(&mut self, item: &Item, footprint: Footprint, is_on_board: bool) {
         if let Some(kind) = item.kind.filter(|_| !self.fleet.retractions.contains(item)) {
             let Item { id_prefix, captured_at, size_bytes, ref cells, .. } = *item;
             let importance = item.importance.into();
@@ -153,17 +174,13 @@ impl<'a> KnownCoverage<'a> {
             }
             let capture =
                 Capture { stream: item.alias.stream, id_prefix, kind, captured_at, importance, size_bytes, cells };
-            self.add_capture(&capture, is_on_board);
+            self.add_capture(&capture, footprint, is_on_board);
         }
     }
 
-    /// Returns false for a summary whose observation has been added, is retracted, was captured before `since`, or is of a
-    /// kind that has become distinct.
+    /// Returns false for a summary whose observation has been added, or that is not [listable](Summary::is_listable).
     pub fn accepts_summary(&self, summary: &Summary, since: Option<Timestamp>) -> bool {
-        Some(summary.captured_at) >= since
-            && !self.fleet.model.is_distinct(Some(summary.kind))
-            && !self.scan_ids.contains(&summary.id_prefix)
-            && !summary.is_retracted(&self.fleet.retractions)
+        !self.scan_ids.contains(&summary.id_prefix) && summary.is_listable(self.fleet, since)
     }
 
     /// Leaves out a summary that it does not [accept](Self::accepts_summary).
@@ -173,11 +190,12 @@ impl<'a> KnownCoverage<'a> {
             let (importance, size_bytes) = (summary.get_importance(), summary.get_size_bytes());
             let stream = summary.alias.stream;
             self.scan_ids.insert(id_prefix);
-            self.add_capture(&Capture { stream, id_prefix, kind, captured_at, importance, size_bytes, cells }, false);
+            let capture = Capture { stream, id_prefix, kind, captured_at, importance, size_bytes, cells };
+            self.add_capture(&capture, summary.get_footprint(), false);
         }
     }
 
-    fn add_capture(&mut self, capture: &Capture, is_on_board: bool) {
+    fn add_capture(&mut self, capture: &Capture, footprint: Footprint, is_on_board: bool) {
         let Some(kind) = self.fleet.model.get_kind(Some(capture.kind)) else { return };
         let KindAmounts { known, on_board, .. } = &mut self.amounts[usize::from(capture.kind.0)];
         for amount in std::iter::once(known).chain(is_on_board.then_some(on_board)) {
@@ -199,6 +217,9 @@ impl<'a> KnownCoverage<'a> {
         let value = (kind.compute_value(capture.importance, age_s) as f32).max(f32::MIN_POSITIVE);
         if let Some(missing) = self.missing.as_mut().filter(|_| !is_on_board) {
             missing.push(MissingPayload::new(capture, value));
+        }
+        if let Some(ground) = self.ground.as_mut().filter(|_| !kind.is_distinct) {
+            ground.add_scan(capture, footprint, value, is_on_board);
         }
         let is_recent = !is_own && self.upload_gap.is_recent(1000.0 * age_s.max(0.0));
         if is_recent && self.newest_age_ms.is_none_or(|age_ms| 1000.0 * age_s < age_ms) {
@@ -239,6 +260,17 @@ impl<'a> KnownCoverage<'a> {
 
     /// Returns the amounts by [`KindId`].
     pub fn compute_amounts(&self) -> Vec<KindAmounts> {
+        let mut by_kind = self.compute_cell_amounts();
+        self.list_gaps(&by_kind).iter().for_each(|gap| by_kind[usize::from(gap.kind.0)].gap_value = gap.value);
+        by_kind
+    }
+
+    /// `amounts` are those of [`Self::compute_cell_amounts`].
+    fn list_gaps(&self, amounts: &[KindAmounts]) -> Vec<GroundGap> {
+        self.ground.iter().flat_map(|ground| ground.list_gaps(amounts, self.region.count_cells())).collect()
+    }
+
+    fn compute_cell_amounts(&self) -> Vec<KindAmounts> {
         let mut by_kind = self.amounts.clone();
         let unknown_ratio = self.newest_age_ms.map_or(0.0, |age_ms| self.upload_gap.compute_unknown_ratio(age_ms));
         for ((kind, _), values) in &self.tiles {
@@ -258,9 +290,22 @@ impl<'a> KnownCoverage<'a> {
     }
 }
 
+impl KindAmounts {
+    /// Returns the value that other robots are known to have added. A gap counts even if own scans are better in every cell.
+    fn get_known_gain(&self) -> f64 {
+        (self.known.value - self.own_value).max(self.gap_value)
+    }
+
+    /// Returns the part of [`Self::get_known_gain`] that is on board. It is negative if own observations are not.
+    fn get_held_gain(&self) -> f64 {
+        let gain = self.on_board.value - self.own_value;
+        gain - self.gap_value.min(gain.max(0.0))
+    }
+}
+
 /// Returns the value that other robots are expected to have added, which is the denominator of recall.
 pub fn estimate_ideal_gain(amounts: &[KindAmounts]) -> f64 {
-    amounts.iter().map(|kind| kind.known.value - kind.own_value + kind.unknown_value).sum()
+    amounts.iter().map(|kind| kind.get_known_gain() + kind.unknown_value).sum()
 }
 
 /// Returns the estimated entry recall, or `None` if the node cannot tell.
@@ -268,8 +313,8 @@ pub fn estimate_ideal_gain(amounts: &[KindAmounts]) -> f64 {
 /// `has_claims` says whether a claim covers each queried kind. Without that, a node that knows of nothing missing may
 /// only be uninformed.
 pub fn estimate_recall(amounts: &[KindAmounts], has_claims: bool) -> Option<f64> {
-    let known_gain: f64 = amounts.iter().map(|kind| kind.known.value - kind.own_value).sum();
-    let held_gain: f64 = amounts.iter().map(|kind| kind.on_board.value - kind.own_value).sum();
+    let known_gain: f64 = amounts.iter().map(KindAmounts::get_known_gain).sum();
+    let held_gain: f64 = amounts.iter().map(KindAmounts::get_held_gain).sum();
     if !has_claims && held_gain >= known_gain {
         return None;
     }

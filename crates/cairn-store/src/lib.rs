@@ -34,6 +34,7 @@ mod packs;
 pub mod page_cache;
 mod payload;
 mod payload_store;
+mod prefix_lookup;
 mod quarantine;
 mod record;
 mod recovery;

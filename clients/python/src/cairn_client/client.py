@@ -164,9 +164,13 @@ class Client:
         limit: int | None = None,
         max_bytes: int | None = None,
         select: Literal["best", "all"] = "best",
+        include: Sequence[models.Include] | None = None,
         timeout_s: float | None = None,
     ) -> models.Answer:
-        """Return at once what is on board of a named `area`, a GeoJSON `geometry` or a `route`, most useful first."""
+        """Return at once what is on board of a named `area`, a GeoJSON `geometry` or a `route`, most useful first.
+
+        `include` adds `missing`, the known scans that are not on board, and `cells`, each cell's newest captures.
+        """
         body = _encode_fields(
             area=area,
             geometry=geometry,
@@ -176,6 +180,7 @@ class Client:
             limit=limit,
             max_bytes=max_bytes,
             select=select,
+            include=include,
         )
         return self._fetch_model(models.Answer, "POST", "query", json=body, timeout_s=timeout_s)
 
@@ -188,6 +193,7 @@ class Client:
         kinds: Sequence[str] | None = None,
         since: datetime | None = None,
         select: Literal["best", "all"] | None = None,
+        include: Sequence[models.Include] | None = None,
         cursor: str | None = None,
         timeout_s: float | None = None,
     ) -> models.Arrivals:
@@ -203,6 +209,7 @@ class Client:
             kinds=kinds,
             since=since,
             select=select,
+            include=include,
             cursor=cursor,
             timeout_s=timeout_s,
         )
@@ -213,7 +220,7 @@ class Client:
             start = self._fetch_model(
                 models.Arrivals, "POST", "watch", json=body | {"timeout_s": 0}, timeout_s=call_timeout_s
             )
-            if start.features or start.pending or start.removed or start.reset:
+            if start.has_changes:
                 return start
             body["cursor"] = start.cursor
             if call_timeout_s is not None:
@@ -278,7 +285,7 @@ class Client:
     ) -> models.Intent:
         """Declare or replace the intent `name` to enter an `area`, `geometry` or `route`. Return once it is durable.
 
-        `kinds` limits the payloads that are fetched for it. The payloads of `ids`, from an answer's `pending`, are
+        `kinds` limits the payloads that are fetched for it. The payloads of `ids`, from `pending` or `missing`, are
         fetched before any other, and need no area. On a station, robots upload what the intent names first.
         `probability` is the chance of the entry, above 0 and at most 1; the default is 0.9.
         """

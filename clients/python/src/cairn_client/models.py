@@ -8,6 +8,7 @@ from pydantic import AwareDatetime, BaseModel
 
 from .limits import CheckResult, iter_shortfalls
 
+Include = Literal["missing", "cells"]
 Role = Literal["robot", "satellite", "station"]
 State = Literal["local", "in_transit", "saved"]
 
@@ -99,6 +100,41 @@ class Feature(BaseModel, Generic[PropertiesT]):
     properties: PropertiesT
 
 
+class MissingScan(Position):
+    """An observation of a kind that is not distinct, of which the node has only a summary."""
+
+    id: str
+    """The first 16 digits of the observation's id. An intent's `ids` accepts it."""
+    source: str
+    captured_at: datetime
+    kind: str
+    radius_m: float
+    footprint: dict[str, Any] | None = None
+    """A GeoJSON LineString or Polygon; None if the observed ground is the disc of `radius_m`."""
+    width_m: float | None = None
+    importance: float
+    size_bytes: int
+    """To within 4.5%."""
+    is_unconfirmed: bool = False
+    captured_in_future: bool = False
+
+
+class NewestCapture(BaseModel):
+    captured_at: datetime
+    """Of the newest known observation, on board or not."""
+    missing_id: str | None = None
+    """If its payload is not on board: an id that an intent's `ids` accepts."""
+    on_board_captured_at: datetime | None = None
+
+
+class CellCaptures(Position):
+    """One H3 cell of the queried ground, at its centre."""
+
+    cell: str
+    newest: dict[str, NewestCapture]
+    """By kind. It lacks the kinds of which no known observation covers the cell."""
+
+
 class KnownAmount(BaseModel):
     """What the fleet is known to have of the queried ground and one kind, the payloads on board included."""
 
@@ -153,6 +189,10 @@ class Matches(ObservationCollection[RankedHeader]):
 
     pending: list[Feature[RankedHeader]] = []
     """The observations of which only the header is on board."""
+    missing: list[Feature[MissingScan]] | None = None
+    """With `include`: the known scans that are not on board. A watch has the whole list, and only if it has changed."""
+    cells: list[CellCaptures] | None = None
+    """The same for each cell's newest known captures."""
     truncated: bool
     cursor: str = ""
     """A watch with this cursor reports later changes."""
@@ -160,6 +200,10 @@ class Matches(ObservationCollection[RankedHeader]):
     @property
     def pending_observations(self) -> list[RankedHeader]:
         return [feature.properties for feature in self.pending]
+
+    @property
+    def missing_scans(self) -> list[MissingScan]:
+        return [feature.properties for feature in self.missing or []]
 
 
 class Arrivals(Matches):
@@ -169,6 +213,12 @@ class Arrivals(Matches):
     """The ids that have left the answer: retracted, superseded, evicted, or made redundant."""
     reset: bool = False
     """The lists are the whole answer, and every earlier entry is void."""
+
+    @property
+    def has_changes(self) -> bool:
+        """False after a timeout."""
+        has_lists = self.missing is not None or self.cells is not None
+        return has_lists or self.reset or bool(self.features or self.pending or self.removed)
 
 
 class Answer(Matches):
@@ -215,11 +265,13 @@ class Answer(Matches):
         return CheckResult(list(iter_shortfalls(self, max_age_s, kinds, min_history_s, shares, min_estimated_recall)))
 
     def apply_changes(self, changes: Arrivals) -> None:
-        """Update `features`, `pending` and `cursor` from a watch. The lists lose their order, and `coverage` stays."""
+        """Update the lists and `cursor` from a watch. The lists lose their order, and `coverage` stays."""
         void_ids = {header.id for header in changes.observations + changes.pending_observations}.union(changes.removed)
         for entries, additions in [(self.features, changes.features), (self.pending, changes.pending)]:
             kept = [entry for entry in entries if not changes.reset and entry.properties.id not in void_ids]
             entries[:] = kept + additions
+        self.missing = self.missing if changes.missing is None else changes.missing
+        self.cells = self.cells if changes.cells is None else changes.cells
         self.truncated = changes.truncated or (self.truncated and not changes.reset)
         self.cursor = changes.cursor
 

@@ -26,7 +26,7 @@ pub struct Intent {
     /// Only payloads of these kinds are fetched for the area. Headers of all distinct kinds still arrive.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kinds: Option<Vec<String>>,
-    /// Up to 256 observations from an answer's `pending`, whose payloads are fetched before any other.
+    /// Up to 256 ids from an answer's `pending`, `missing` or `cells`, whose payloads are fetched before any other.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ids: Option<Vec<String>>,
     /// The chance that the robot enters the ground: above 0, and at most 1. The default is 0.9. Alternatives are separate

@@ -8,7 +8,7 @@ use serde_json::Value;
 use utoipa::ToSchema;
 
 use super::properties::deserialize_with_header;
-use crate::{Feature, GeoJsonType, Header};
+use crate::{CellCaptures, Feature, GeoJsonType, Header, Include, MissingScan};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -58,11 +58,14 @@ pub struct QueryRequest {
     pub kinds: Option<Vec<String>>,
     /// Ignores observations from before this time.
     pub since: Option<Timestamp>,
-    /// The most observations to list in `features`, and separately in `pending`.
+    /// The most observations to list in `features`, and separately in `pending` and in `missing`.
     pub limit: Option<usize>,
     /// Bounds the sum of the listed payload sizes.
     pub max_bytes: Option<u64>,
     pub select: Option<Select>,
+    /// The optional members to add to the answer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub include: Option<Vec<Include>>,
 }
 
 impl QueryRequest {
@@ -79,7 +82,7 @@ impl QueryRequest {
     }
 }
 
-/// Exactly one of `area`, `geometry` and `route` is required. They, `kinds`, `since` and `select` are as in a query.
+/// Exactly one of `area`, `geometry` and `route` is required. They, `kinds`, `since`, `select` and `include` are as in a query.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct WatchRequest {
@@ -91,6 +94,8 @@ pub struct WatchRequest {
     pub since: Option<Timestamp>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub select: Option<Select>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub include: Option<Vec<Include>>,
     /// The `cursor` of an earlier answer or watch from the same node. By default the watch starts now.
     pub cursor: Option<String>,
     /// How long to wait for a change, from 0 to 50. Default 25.
@@ -100,8 +105,18 @@ pub struct WatchRequest {
 impl WatchRequest {
     /// Returns the request for the changes of `answer`, which is the answer to `query`.
     pub fn after_answer(query: &QueryRequest, answer: &Answer) -> Self {
-        let QueryRequest { area, geometry, route, kinds, since, select, .. } = query.clone();
-        Self { area, geometry, route, kinds, since, select, cursor: Some(answer.cursor.clone()), timeout_s: None }
+        let QueryRequest { area, geometry, route, kinds, since, select, include, .. } = query.clone();
+        Self {
+            area,
+            geometry,
+            route,
+            kinds,
+            since,
+            select,
+            include,
+            cursor: Some(answer.cursor.clone()),
+            timeout_s: None,
+        }
     }
 }
 
@@ -117,6 +132,12 @@ pub struct Arrivals {
     pub reset: bool,
     /// The ids that have left the answer: retracted, superseded, evicted, or made redundant.
     pub removed: Vec<String>,
+    /// The answer's whole `missing`, if the request includes it and it has changed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub missing: Option<Vec<Feature<MissingScan>>>,
+    /// The same for `cells`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cells: Option<Vec<CellCaptures>>,
     /// The new and changed entries of the answer's `features`. Each replaces the entry with its id in either list. Its
     /// `value` takes only nearby changes into account.
     pub features: Vec<Feature<RankedHeader>>,
@@ -127,7 +148,10 @@ pub struct Arrivals {
 impl Arrivals {
     /// Returns false after a timeout.
     pub fn has_changes(&self) -> bool {
-        self.reset || !(self.removed.is_empty() && self.features.is_empty() && self.pending.is_empty())
+        self.reset
+            || self.missing.is_some()
+            || self.cells.is_some()
+            || !(self.removed.is_empty() && self.features.is_empty() && self.pending.is_empty())
     }
 }
 
@@ -269,6 +293,12 @@ pub struct Answer {
     /// A watch with this cursor reports the changes of this answer.
     #[serde(default)]
     pub cursor: String,
+    /// With `include`: the known scans that are not on board and that no better known one makes redundant.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub missing: Option<Vec<Feature<MissingScan>>>,
+    /// With `include`: each cell of the ground, with its newest known captures.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cells: Option<Vec<CellCaptures>>,
     /// The observations whose payloads are on board.
     pub features: Vec<Feature<RankedHeader>>,
     /// The observations of which only the header is on board.
@@ -287,7 +317,7 @@ impl Answer {
         entries.filter(move |entry| entry.superseded_by.iter().all(|id| future_ids.contains(id)))
     }
 
-    /// Updates `features`, `pending` and `cursor` from a watch. The lists lose their order, and `coverage` stays.
+    /// Updates the lists and `cursor` from a watch. The lists lose their order, and `coverage` stays.
     pub fn apply_changes(&mut self, changes: Arrivals) {
         let changed_ids = changes.features.iter().chain(&changes.pending).map(|feature| &feature.id);
         let void_ids: BTreeSet<_> = changed_ids.chain(&changes.removed).collect();
@@ -296,6 +326,8 @@ impl Answer {
         }
         self.features.extend(changes.features);
         self.pending.extend(changes.pending);
+        self.missing = changes.missing.or(self.missing.take());
+        self.cells = changes.cells.or(self.cells.take());
         self.truncated = changes.truncated || (self.truncated && !changes.reset);
         self.cursor = changes.cursor;
     }

@@ -36,7 +36,7 @@ const MAX_TILE_COUNT: usize = 384;
 const ID_SUFFIX_BYTES: usize = 6;
 
 /// What the fleet learns ahead of the payload of an observation whose kind is not distinct: enough to compute its value,
-/// and to tell whether it matches a query. A summary is not signed, and no answer lists it.
+/// and to tell whether it matches a query. A summary is not signed, so an answer lists it only in `missing`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Summary {
     pub alias: Alias,
@@ -70,6 +70,31 @@ impl Summary {
             importance_code: (f64::from(item.importance).log2() * IMPORTANCE_STEPS).round() as u8,
             size_code: (f64::from(item.size_bytes).log2() * SIZE_STEPS).round() as u8,
         })
+    }
+
+    /// Returns an item with the rounded values, and without an outline.
+    pub fn to_item(&self) -> Item {
+        let Footprint { position, radius_m, .. } = self.get_footprint();
+        Item {
+            alias: self.alias,
+            id_prefix: self.id_prefix,
+            captured_at: self.captured_at,
+            kind: Some(self.kind),
+            is_correction: false,
+            importance: self.get_importance() as f32,
+            size_bytes: self.get_size_bytes(),
+            position,
+            cells: self.cells.clone(),
+            radius_m: radius_m as f32,
+            outline: None,
+        }
+    }
+
+    /// Returns false if it is retracted, was captured before `since`, or is of a kind that has become distinct.
+    pub fn is_listable(&self, fleet: &Fleet, since: Option<Timestamp>) -> bool {
+        Some(self.captured_at) >= since
+            && !fleet.model.is_distinct(Some(self.kind))
+            && !self.is_retracted(&fleet.retractions)
     }
 
     /// Returns the value of [`Self::captured_at`] for a capture time.

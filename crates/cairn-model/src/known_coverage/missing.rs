@@ -1,6 +1,6 @@
 //! The known payloads that would add value to those on board, in the order in which a pass would bring them.
 
-use super::{Capture, KnownCoverage};
+use super::{Capture, GroundGap, KnownCoverage};
 use crate::grid::{Coverage, TILE_CELL_COUNT};
 use crate::priority_queue::PriorityQueue;
 use crate::value::KindId;
@@ -35,6 +35,12 @@ impl KnownCoverage<'_> {
     /// proportional to a payload's `gain`.
     pub fn into_missing(mut self, compute_score: impl Fn(&MissingPayload) -> f32) -> Vec<(f32, MissingPayload)> {
         let (mut missing, mut ranked) = (self.missing.take().unwrap_or_default(), Vec::new());
+        // The scans that close a gap count as one payload.
+        for GroundGap { kind, value, size_bytes } in self.list_gaps(&self.compute_cell_amounts()) {
+            let (gain, cells) = (value as f32, Coverage::from_tiles([]));
+            let payload = MissingPayload { kind, importance: 1.0, size_bytes, gain, cell_value: 0.0, cells };
+            ranked.push((compute_score(&payload), payload));
+        }
         // The bits of positive floats have their order.
         let mut upper_bounds: PriorityQueue<_> = (0..missing.len()).map(|index| (u32::MAX, index)).collect();
         loop {
@@ -46,6 +52,7 @@ impl KnownCoverage<'_> {
             };
             let Some(((score_bits, index), ())) = upper_bounds.pop_evaluated(evaluate, |left, right| left < right)
             else {
+                ranked.sort_by(|left, right| right.0.total_cmp(&left.0));
                 return ranked;
             };
             let payload = &missing[index];

@@ -2,7 +2,7 @@
 //!
 //! Those are the time, the payloads that were being evicted, and the *rules*: the manifest's kinds, retractions and areas.
 //! A cursor names the last two by version numbers, of which the node remembers the recent ones. It also has the request's
-//! [`RequestHash`] and its `since`.
+//! [`RequestHash`], its `since`, and hashes of the [`IncludedMembers`].
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 
 use super::cursor::{format_cursor, resolve_cursor_of_disk};
 use super::matches::Matches;
+use super::missing::IncludedMembers;
 use super::problem::ApiResult;
 
 /// A watch with a cursor from before this many changes of the rules gets the whole answer again.
@@ -39,6 +40,8 @@ pub struct AnswerCursor {
     pub since: Option<Timestamp>,
     /// The request had other `route.times` than the present one, so the `passed_at` of every entry is outdated.
     pub has_other_times: bool,
+    /// See [`IncludedMembers::compute_hashes`].
+    pub included_hashes: [i64; 2],
 }
 
 #[derive(Clone, Copy)]
@@ -69,13 +72,14 @@ fn hash_geometry(area: &Area) -> u64 {
     hasher.finish()
 }
 
-fn hash_value(value: impl Hash) -> i64 {
+pub fn hash_value(value: impl Hash) -> i64 {
     BuildHasherDefault::<DefaultHasher>::default().hash_one(value).cast_signed()
 }
 
-/// The patterns are exhaustive, so that a new member of a request cannot be overlooked. The cursor has `since` in full.
+/// The patterns are exhaustive, so that a new member of a request cannot be overlooked. The cursor has `since` in full,
+/// and what `include` has added.
 pub fn hash_request(request: &WatchRequest) -> RequestHash {
-    let WatchRequest { area, geometry, route, kinds, select, since: _, cursor: _, timeout_s: _ } = request;
+    let WatchRequest { area, geometry, route, kinds, select, include: _, since: _, cursor: _, timeout_s: _ } = request;
     let (route, times) =
         route.as_ref().map(|Route { geometry, buffer_m, times }| ((geometry, buffer_m.to_bits()), times)).unzip();
     let kinds = kinds.as_ref().map(BTreeSet::from_iter);
@@ -88,15 +92,24 @@ pub fn hash_request(request: &WatchRequest) -> RequestHash {
 /// Returns the [`hash_request`] of the watch that continues the answer to `request`. A watch has no limits, so none continues
 /// an answer that they have truncated.
 pub fn hash_query(request: &QueryRequest, is_truncated: bool) -> RequestHash {
-    let QueryRequest { area, geometry, route, kinds, since, select, limit, max_bytes } = request.clone();
-    let hash =
-        hash_request(&WatchRequest { area, geometry, route, kinds, since, select, cursor: None, timeout_s: None });
+    let QueryRequest { area, geometry, route, kinds, since, select, include, limit, max_bytes } = request.clone();
+    let hash = hash_request(&WatchRequest {
+        area,
+        geometry,
+        route,
+        kinds,
+        since,
+        select,
+        include,
+        cursor: None,
+        timeout_s: None,
+    });
     let lacks_entries = is_truncated && (limit.is_some() || max_bytes.is_some());
     RequestHash { entries: if lacks_entries { !hash.entries } else { hash.entries }, ..hash }
 }
 
 impl AnswerCursor {
-    pub fn new(matches: &Matches, rules: Arc<Rules>, since: Option<Timestamp>) -> Self {
+    pub fn new(matches: &Matches, included: &IncludedMembers, rules: Arc<Rules>, since: Option<Timestamp>) -> Self {
         let Matches { scan, excluded_payloads, ranked_at, .. } = matches;
         Self {
             last_arrival: scan.last_arrival,
@@ -105,6 +118,7 @@ impl AnswerCursor {
             ranked_at: *ranked_at,
             since,
             has_other_times: false,
+            included_hashes: included.compute_hashes(),
         }
     }
 }
@@ -173,7 +187,9 @@ impl CursorHistory {
         let (rules_version, ranked_at, since) =
             (cursor.rules.version, cursor.ranked_at, cursor.since.unwrap_or(NO_SINCE));
         let RequestHash { entries, route_times } = request_hash;
-        Ok(format!("{listing_text}_{rules_version}_{exclusion_version}_{ranked_at}_{entries}_{route_times}_{since}"))
+        let [missing, cells] = cursor.included_hashes;
+        let numbers = [rules_version, exclusion_version, ranked_at, entries, route_times, since, missing, cells];
+        Ok(format!("{listing_text}_{}", numbers.map(|number| number.to_string()).join("_")))
     }
 
     /// Returns `None` for a valid cursor whose state the node no longer knows, as after a restart, and for that of a
@@ -192,7 +208,8 @@ impl CursorHistory {
 
     fn find_cursor(&self, last_arrival: u64, numbers: &str, request_hash: RequestHash) -> Option<AnswerCursor> {
         let numbers: Vec<i64> = numbers.split('_').map(str::parse).collect::<Result<_, _>>().ok()?;
-        let [rules_version, exclusion_version, ranked_at, entries_hash, times_hash, since] = numbers.try_into().ok()?;
+        let [rules_version, exclusion_version, ranked_at, entries_hash, times_hash, since, missing_hash, cells_hash] =
+            numbers.try_into().ok()?;
         if entries_hash != request_hash.entries {
             return None;
         }
@@ -208,6 +225,7 @@ impl CursorHistory {
             ranked_at,
             since: (since != NO_SINCE).then_some(since),
             has_other_times: times_hash != request_hash.route_times,
+            included_hashes: [missing_hash, cells_hash],
         })
     }
 }

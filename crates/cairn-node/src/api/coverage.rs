@@ -6,6 +6,7 @@ use cairn_client::{KindCoverage, KnownAmount};
 use cairn_model::Timestamp;
 use cairn_model::completeness::{AreaMarks, ClaimBounds, Completeness, HeaderExtent, UNLIMITED_SINCE, find_latest_gap};
 use cairn_model::fleet::{Fleet, NodeId, Role};
+use cairn_model::header_codec::Summary;
 use cairn_model::known_coverage::{KindAmounts, KnownCoverage, estimate_recall};
 use cairn_model::query_area::{Matcher, QueryArea};
 use cairn_store::{AreaScan, Holding, ScanFilter, Store, StoreError, StoredCorrection};
@@ -26,9 +27,28 @@ pub fn add_known_items(
     filter: ScanFilter,
 ) -> Result<AreaScan, StoreError> {
     store.scan_area(area, filter, |scanned| {
-        known.add_item(&scanned.item, scanned.holding == Holding::Payload);
+        known.add_match(&scanned.item, scanned.get_footprint(), scanned.holding == Holding::Payload);
         true
     })
+}
+
+/// Returns the summaries of the kinds of `filter` that match `area` and pass `is_accepted`.
+pub fn list_matching_summaries(
+    store: &Store,
+    area: &QueryArea,
+    filter: ScanFilter,
+    is_accepted: impl Fn(&Summary) -> bool,
+) -> Result<Vec<Summary>, StoreError> {
+    let (mut summaries, mut matcher) = (Vec::new(), Matcher::new(area));
+    store.visit_summaries(area.search_region(), |summary| {
+        if filter.kinds.is_none_or(|kinds| kinds.contains(&summary.kind))
+            && is_accepted(&summary)
+            && matcher.match_footprint(summary.get_footprint(), Some(summary.cells.clone())).is_some()
+        {
+            summaries.push(summary);
+        }
+    })?;
+    Ok(summaries)
 }
 
 /// Adds the summaries to `known`, which has the items of a scan with `filter`. `corrections` are those of the items.
@@ -49,15 +69,8 @@ pub fn complete_known(
     if known.supersede_ids(list_predecessors(corrections)) {
         add_known_items(known, store, area, filter)?;
     }
-    let (mut summaries, mut matcher) = (Vec::new(), Matcher::new(area));
-    store.visit_summaries(area.search_region(), |summary| {
-        if filter.kinds.is_none_or(|kinds| kinds.contains(&summary.kind))
-            && known.accepts_summary(&summary, filter.captured_since)
-            && matcher.match_footprint(summary.get_footprint(), Some(summary.cells.clone())).is_some()
-        {
-            summaries.push(summary);
-        }
-    })?;
+    let summaries =
+        list_matching_summaries(store, area, filter, |summary| known.accepts_summary(summary, filter.captured_since))?;
     let corrections = store.find_corrections_by_prefix(summaries.iter().map(|summary| summary.id_prefix))?;
     // These ids differ from all that `known` has, so it keeps its items.
     known.supersede_ids(list_predecessors(corrections));

@@ -84,7 +84,9 @@ fn estimate_gains(node: &NodeHandle, intent: &cairn_client::Intent, outlook: &Ou
         ..ScanFilter::default()
     };
     let upload_gap = UploadGap::from_plan(&snapshot.plan, fleet, node.id(), node.now());
-    let mut known = KnownCoverage::new(area.region(), fleet, node.id(), node.now(), upload_gap).with_missing();
+    let mut known = KnownCoverage::new(area.region(), fleet, node.id(), node.now(), upload_gap)
+        .with_ground(area.shape())
+        .with_missing();
     let scan = add_known_items(&mut known, node.store(), &area, filter)?;
     complete_known(&mut known, node.store(), &area, filter, scan.corrections, node.now())?;
     let tiles: Vec<_> = area.search_region().tiles.keys().copied().collect();

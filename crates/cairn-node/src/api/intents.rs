@@ -10,7 +10,7 @@ use cairn_model::alias::AliasSet;
 use cairn_model::fix::check_position;
 use cairn_model::fleet::Fleet;
 use cairn_model::grid::Region;
-use cairn_model::observation::{CAPTURE_TIMES, FieldError, validate_name};
+use cairn_model::observation::{CAPTURE_TIMES, FieldError, ObservationId, validate_name};
 use cairn_model::query_area::compute_search_region;
 use cairn_model::shape::Rasterizer;
 use cairn_model::value::KindSet;
@@ -19,6 +19,7 @@ use cairn_store::Store;
 use super::Api;
 use super::convert::convert_time;
 use super::extract::{JsonBody, Segment, check_depth};
+use super::missing::parse_id_prefix;
 use super::problem::{ApiError, ApiResult};
 use super::target::{Target, parse_kinds};
 use crate::NodeError;
@@ -108,20 +109,36 @@ fn resolve_ground(fleet: &Fleet, intent: &Intent) -> ApiResult<Ground> {
     Ok(Ground { region, legs: legs.collect() })
 }
 
-/// Returns the aliases by which the fleet knows `ids`. Only a header tells them, so each id needs one on this node.
+/// Returns the aliases by which the fleet knows `ids`, which are whole or those of `missing`. Only a header or a summary
+/// tells them, so each id needs one on this node.
 fn resolve_ids(store: &Store, ids: Option<&[String]>) -> ApiResult<AliasSet> {
     let mut named = AliasSet::new();
     let Some(ids) = ids else { return Ok(named) };
     if !(1..=MAX_ID_COUNT).contains(&ids.len()) {
         return Err(ApiError::for_field("ids", ids.len(), format!("expected 1 to {MAX_ID_COUNT} ids")));
     }
+    let mut unresolved = Vec::new();
     for text in ids {
-        let id = text.parse().map_err(|error| FieldError { field: "ids", ..error })?;
-        let aliases = store.find_aliases(id)?;
-        if aliases.is_empty() {
-            return Err(ApiError::for_field("ids", text, "this node has no header with this id"));
-        }
+        let (id_prefix, aliases) = if let Some(id_prefix) = parse_id_prefix(text) {
+            (id_prefix, store.find_aliases_by_prefix(id_prefix)?)
+        } else {
+            let id: ObservationId = text.parse().map_err(|error: FieldError| FieldError {
+                field: "ids",
+                reason: format!("{}, or the first 16 of them", error.reason),
+                ..error
+            })?;
+            (id.to_prefix(), store.find_aliases(id)?)
+        };
+        unresolved.extend(aliases.is_empty().then_some((id_prefix, text)));
         named.insert_all(&aliases);
+    }
+    if !unresolved.is_empty() {
+        let summaries =
+            store.find_summary_aliases(&Vec::from_iter(unresolved.iter().map(|(id_prefix, _)| *id_prefix)))?;
+        for (id_prefix, text) in unresolved {
+            let refuse = || ApiError::for_field("ids", text, "this node has no header with this id, and no summary");
+            named.insert_all(summaries.get(&id_prefix).ok_or_else(refuse)?);
+        }
     }
     Ok(named)
 }

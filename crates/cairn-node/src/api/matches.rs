@@ -61,7 +61,7 @@ pub fn find_matches(
             deleted_payloads: Some(&excluded),
         };
         let mut candidates = Candidates::for_area(area, fleet, query, now);
-        let mut known = KnownCoverage::new(area.region(), fleet, node.id(), now, upload_gap);
+        let mut known = KnownCoverage::new(area.region(), fleet, node.id(), now, upload_gap).with_ground(area.shape());
         let mut findings = None;
         let mut scan = scan_area(node.store(), area, filter, |progress| match progress {
             ScanProgress::Items(batch) => {
@@ -70,7 +70,7 @@ pub fn find_matches(
                         Holding::Payload => candidates.add_item(&scanned.item, scanned.get_footprint()),
                         Holding::Header => candidates.add_header(&scanned.item, scanned.get_footprint()),
                     }
-                    known.add_item(&scanned.item, scanned.holding == Holding::Payload);
+                    known.add_match(&scanned.item, scanned.get_footprint(), scanned.holding == Holding::Payload);
                 }
             }
             // The headers are read meanwhile.

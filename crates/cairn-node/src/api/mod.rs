@@ -30,6 +30,7 @@ mod matches;
 mod metadata;
 mod metering;
 mod metrics;
+mod missing;
 mod observations;
 mod openapi;
 mod operator_warnings;

@@ -15,6 +15,7 @@ use super::coverage::{AnswerCoverage, build_coverage};
 use super::extract::JsonBody;
 use super::features::stream_features;
 use super::matches::{MAX_FEATURE_COUNT, Matches, find_matches};
+use super::missing::IncludedMembers;
 use super::problem::ApiResult;
 use super::target::{Target, convert_selection, parse_kinds};
 use super::{Api, Context};
@@ -73,24 +74,28 @@ fn compute_answer(context: &Context, request: &QueryRequest) -> ApiResult<Respon
     };
     let target = Target::parse(fleet, request.area.as_deref(), request.geometry.as_ref(), request.route.as_ref())?;
     let area = target.to_query_area(fleet);
+    let mut included = IncludedMembers::read(node, fleet, &area, &query, request.include.as_deref(), now)?;
     let Evaluation { matches, coverage, is_catching_up } = evaluate_query(node, &snapshot, &area, &query, now)?;
+    included.remove_listed(&matches);
 
     let mut contact_starts =
         snapshot.plan.iter_contacts(node.id(), now, Timestamp::MAX).map(|contact| contact.start_at);
-    let cursor = AnswerCursor::new(&matches, context.cursor_history.get_rules(fleet), query.since);
-    let request_hash = hash_query(request, matches.ranking.is_truncated);
+    let cursor = AnswerCursor::new(&matches, &included, context.cursor_history.get_rules(fleet), query.since);
+    let request_hash = hash_query(request, matches.ranking.is_truncated || included.is_truncated);
     let summary = Answer {
         r#type: GeoJsonType::FeatureCollection,
         answered_at: convert_time(now),
         cell_count: area.region().count_cells(),
         coverage: coverage.by_kind,
         estimated_recall: coverage.estimated_recall,
-        truncated: matches.ranking.is_truncated,
+        truncated: matches.ranking.is_truncated || included.is_truncated,
         catching_up: is_catching_up,
         manifest_number: Some(fleet.manifest_number),
         last_contact_at: snapshot.get_last_contact_at(now).map(convert_time),
         next_contact_at: contact_starts.find(|start_at| *start_at > now).map(convert_time),
         cursor: context.cursor_history.format_cursor(node.store(), &cursor, request_hash)?,
+        missing: included.missing,
+        cells: included.cells,
         features: Vec::new(),
         pending: Vec::new(),
     };

@@ -24,6 +24,7 @@ use super::connections::Connection;
 use super::extract::JsonBody;
 use super::features::stream_features;
 use super::matches::MAX_FEATURE_COUNT;
+use super::missing::IncludedMembers;
 use super::problem::{ApiError, ApiResult};
 use super::target::{convert_selection, parse_kinds};
 use super::{Api, Context};
@@ -33,6 +34,8 @@ const DEFAULT_TIMEOUT_S: f64 = 25.0;
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// The time, a manifest and the start of an eviction change an answer without a commit.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// With `include`, each check reads the whole ground, so it pauses for this many times as long as that took.
+const INCLUDED_PAUSE_FACTOR: u32 = 9;
 const MIN_TIME_STEP_MS: u64 = 500;
 
 /// Wait for the answer of an area or a route to change
@@ -55,8 +58,9 @@ pub async fn watch_area(
     // It subscribes before the first read, so that no commit after that read goes unnoticed.
     let mut commits = api.node.subscribe_to_commits();
     let mut check = run_check(&api, &connection, move |context| Watch::start(context, request)).await?;
-    while check.changes.is_empty() && Instant::now() < deadline {
-        sleep(MIN_CHECK_INTERVAL).await;
+    while check.changes.is_empty() && check.included.is_empty() && Instant::now() < deadline {
+        let pause = (INCLUDED_PAUSE_FACTOR * check.included_duration).min(deadline.duration_since(Instant::now()));
+        sleep(MIN_CHECK_INTERVAL.max(pause)).await;
         tokio::select! {
             biased;
             () = connection.wait_for_end_of_input() => break,
@@ -67,13 +71,15 @@ pub async fn watch_area(
         let watch = check.watch;
         check = run_check(&api, &connection, |_| Ok(watch)).await?;
     }
-    let Check { watch, changes, cursor_text } = check;
+    let Check { watch, changes, included, cursor_text, .. } = check;
     let summary = Arrivals {
         r#type: GeoJsonType::FeatureCollection,
-        truncated: changes.matches.ranking.is_truncated,
+        truncated: changes.matches.ranking.is_truncated || included.is_truncated,
         cursor: cursor_text,
         reset: changes.is_reset,
         removed: changes.removed_ids.iter().map(ToString::to_string).collect(),
+        missing: included.missing,
+        cells: included.cells,
         features: Vec::new(),
         pending: Vec::new(),
     };
@@ -106,6 +112,9 @@ struct Watch {
 struct Check {
     watch: Watch,
     changes: Changes,
+    /// Those that have changed, and the time that their read took.
+    included: IncludedMembers,
+    included_duration: Duration,
     cursor_text: String,
 }
 
@@ -115,17 +124,6 @@ impl Watch {
         let fleet = context.node.get_snapshot().fleet.clone();
         let request_hash = hash_request(&request);
         let since = request.since.map(jiff::Timestamp::as_millisecond);
-        let cursor = match &request.cursor {
-            Some(text) => context.cursor_history.resolve_cursor(store, text, request_hash)?,
-            None => Some(AnswerCursor {
-                last_arrival: store.read_last_arrival()?,
-                excluded_payloads: context.node.get_snapshot().pending_deletions.clone(),
-                ranked_at: context.node.now(),
-                rules: context.cursor_history.get_rules(&fleet),
-                since,
-                has_other_times: false,
-            }),
-        };
         let query = Query {
             kinds: parse_kinds(&fleet, request.kinds.as_deref())?,
             since,
@@ -134,6 +132,27 @@ impl Watch {
             selection: convert_selection(request.select),
         };
         let ground = context.watched_grounds.get_ground(&fleet, &request)?;
+        let (node, now) = (&context.node, context.node.now());
+        let cursor = match &request.cursor {
+            Some(text) => context.cursor_history.resolve_cursor(store, text, request_hash)?,
+            None => Some(AnswerCursor {
+                last_arrival: store.read_last_arrival()?,
+                excluded_payloads: node.get_snapshot().pending_deletions.clone(),
+                ranked_at: now,
+                rules: context.cursor_history.get_rules(&fleet),
+                since,
+                has_other_times: false,
+                included_hashes: IncludedMembers::read(
+                    node,
+                    &fleet,
+                    &ground.watched.area,
+                    &query,
+                    request.include.as_deref(),
+                    now,
+                )?
+                .compute_hashes(),
+            }),
+        };
         Ok(Self {
             request: WatchRequest { geometry: None, route: None, ..request },
             request_hash,
@@ -154,7 +173,7 @@ impl Watch {
             self.cursor.take_if(|cursor| !cursor.rules.has_same_area(&rules, name));
             if !Arc::ptr_eq(&fleet, &self.fleet) {
                 self.ground = context.watched_grounds.get_ground(&fleet, &self.request)?;
-                self.fleet = fleet;
+                self.fleet = fleet.clone();
             }
         }
         // Each step of the time costs a search under every key of the area.
@@ -162,12 +181,22 @@ impl Watch {
         let cursor_time = self.cursor.as_ref().map(|cursor| cursor.ranked_at);
         let now = cursor_time.filter(|time| time.abs_diff(now) < MIN_TIME_STEP_MS).unwrap_or(now);
         let finder = ChangeFinder { node, watched: &self.ground.watched, query: &self.query, fleet: &rules.fleet, now };
+        let (started_at, include) = (Instant::now(), self.request.include.as_deref());
+        let mut included = IncludedMembers::read(node, &fleet, &self.ground.watched.area, &self.query, include, now)?;
+        let included_duration = started_at.elapsed();
         let changes = finder.find_changes(self.cursor.as_ref())?;
-        let cursor = self.cursor.insert(AnswerCursor::new(&changes.matches, rules, self.query.since));
+        included.remove_listed(&changes.matches);
+        let cursor = AnswerCursor::new(&changes.matches, &included, rules, self.query.since);
+        if let Some(earlier) = self.cursor.as_ref().filter(|_| !changes.is_reset) {
+            included = included.select_changed(earlier.included_hashes);
+        }
+        let cursor = self.cursor.insert(cursor);
         Ok(Check {
             cursor_text: context.cursor_history.format_cursor(node.store(), cursor, self.request_hash)?,
             watch: self,
             changes,
+            included,
+            included_duration,
         })
     }
 }

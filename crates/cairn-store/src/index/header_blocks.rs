@@ -131,6 +131,12 @@ fn visit_summaries(block: &CompactBlock, fleet: &Fleet, visit: &mut impl FnMut(S
     block.summary_parts.iter().try_for_each(&mut visit_part).map_err(StoreError::from_index_damage)
 }
 
+pub fn visit_all_summaries(connection: &Connection, fleet: &Fleet, mut visit: impl FnMut(Summary)) -> Result<()> {
+    let mut statement = connection.prepare_cached("SELECT content FROM header_summaries")?;
+    let mut blocks = statement.query_and_then([], decode_column)?;
+    blocks.try_for_each(|block| visit_summaries(&block?, fleet, &mut visit))
+}
+
 pub fn list_block_summaries(connection: &Connection, key: BlockKey, zone: Zone, fleet: &Fleet) -> Result<Vec<Summary>> {
     let ((stream, index), mut summaries) = (to_columns(key), Vec::new());
     let sql = "SELECT content FROM header_summaries WHERE zone = ? AND stream = ? AND block = ?";

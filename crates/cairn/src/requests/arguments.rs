@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use anyhow::{Result, bail};
-use cairn_client::{Client, Route};
+use cairn_client::{Client, Include, Route};
 use cairn_operator::areas::read_geojson;
 use cairn_operator::options::parse_time;
 use jiff::{SignedDuration, Span, SpanRelativeTo, Timestamp};
@@ -28,6 +28,24 @@ pub struct Target {
     /// When the robot passes each position of the route, separated by commas: RFC 3339, or durations from now
     #[arg(long, value_delimiter = ',', conflicts_with_all = ["area", "geometry"], requires = "route")]
     times: Option<Vec<TimeArgument>>,
+}
+
+/// The optional members of an answer.
+#[derive(clap::Args)]
+pub struct Included {
+    /// Also list the known scans that are not on board, whose ids `cairn intent set --ids` accepts
+    #[arg(long)]
+    missing: bool,
+    /// Also list each cell's newest known captures
+    #[arg(long)]
+    cells: bool,
+}
+
+impl Included {
+    pub fn list_members(&self) -> Option<Vec<Include>> {
+        let members = self.missing.then_some(Include::Missing).into_iter().chain(self.cells.then_some(Include::Cells));
+        Some(Vec::from_iter(members)).filter(|members| !members.is_empty())
+    }
 }
 
 impl Target {

@@ -30,7 +30,7 @@ enum Action {
         /// Fetch only the payloads of these kinds, separated by commas
         #[arg(long, value_delimiter = ',', requires = "ground")]
         kinds: Option<Vec<String>>,
-        /// Fetch these pending observations before any other, separated by commas
+        /// Fetch these pending or missing observations before any other, separated by commas
         #[arg(long, value_delimiter = ',', required_unless_present = "ground")]
         ids: Option<Vec<String>>,
         /// The chance that the robot enters: above 0, and at most 1 [default: 0.9]

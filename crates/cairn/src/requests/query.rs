@@ -1,11 +1,11 @@
 //! `cairn query`.
 
 use anyhow::Result;
-use cairn_client::{Answer, Feature, KindCoverage, QueryRequest, RankedHeader, Select};
+use cairn_client::{Answer, CellCaptures, Feature, KindCoverage, MissingScan, QueryRequest, RankedHeader, Select};
 use cairn_model::completeness::UNLIMITED_SINCE;
 use cairn_node::config::Scope;
 
-use super::arguments::{Target, TimeArgument};
+use super::arguments::{Included, Target, TimeArgument};
 use crate::connection::Connection;
 use crate::output::{Output, format_age, format_bytes, format_table, format_time};
 
@@ -29,16 +29,27 @@ pub struct Arguments {
     #[arg(long)]
     all: bool,
     #[command(flatten)]
+    included: Included,
+    #[command(flatten)]
     output: Output,
     #[command(flatten)]
     connection: Connection,
 }
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
-    let Arguments { target, kinds, since, limit, max_bytes, all, output, connection } = arguments;
+    let Arguments { target, kinds, since, limit, max_bytes, all, included, output, connection } = arguments;
     let (geometry, select) = (target.read_geometry()?, all.then_some(Select::All));
-    let mut request =
-        QueryRequest { area: target.area.clone(), geometry, route: None, kinds, since: None, limit, max_bytes, select };
+    let mut request = QueryRequest {
+        area: target.area.clone(),
+        geometry,
+        route: None,
+        kinds,
+        since: None,
+        limit,
+        max_bytes,
+        select,
+        include: included.list_members(),
+    };
     connection.run_requests(Scope::Read, async |client| {
         request.route = target.read_route(client).await?;
         if let Some(since) = since {
@@ -67,6 +78,40 @@ pub fn format_observations(features: &[Feature<RankedHeader>], pending: &[Featur
         sections.push(format!("Pending: the payloads of these are not on board.\n{}", format_list(pending)));
     }
     sections
+}
+
+/// Returns a section for each member that is present.
+pub fn format_included(missing: Option<&[Feature<MissingScan>]>, cells: Option<&[CellCaptures]>) -> Vec<String> {
+    let format_scan = |Feature { properties: scan, .. }: &Feature<MissingScan>| {
+        let mut notes = vec![format!("{:.5},{:.5}, within {:.0} m", scan.lat, scan.lon, scan.radius_m)];
+        notes.extend(scan.is_unconfirmed.then(|| "unconfirmed, from a revoked robot".into()));
+        notes.extend(scan.captured_in_future.then(|| "captured in the future".into()));
+        let (captured_at, size) = (format_time(scan.captured_at), format_bytes(scan.size_bytes));
+        [scan.kind.clone(), captured_at, scan.source.clone(), size, notes.join("; "), scan.id.clone()]
+    };
+    let format_missing = |missing: &[Feature<MissingScan>]| match missing {
+        [] => "No known scan is missing.".into(),
+        _ => {
+            let table =
+                format_table(["KIND", "CAPTURED", "SOURCE", "SIZE", "WHERE", "ID"], missing.iter().map(format_scan));
+            format!("Missing: these scans are known, and not on board.\n{table}")
+        }
+    };
+    let format_cell = |cell: &CellCaptures| {
+        let format_row = |kind: &str, captured_at, on_board_at, missing_id: Option<&str>| {
+            let (position, missing_id) = (format!("{:.5},{:.5}", cell.lat, cell.lon), missing_id.unwrap_or("-").into());
+            [cell.cell.clone(), position, kind.into(), format_time(captured_at), format_time(on_board_at), missing_id]
+        };
+        let rows = cell.newest.iter().map(|(kind, newest)| {
+            format_row(kind, Some(newest.captured_at), newest.on_board_captured_at, newest.missing_id.as_deref())
+        });
+        Vec::from_iter(rows.chain(cell.newest.is_empty().then(|| format_row("-", None, None, None))))
+    };
+    let format_cells = |cells: &[CellCaptures]| {
+        let titles = ["CELL", "WHERE", "KIND", "NEWEST KNOWN", "NEWEST ON BOARD", "MISSING ID"];
+        format_table(titles, cells.iter().flat_map(format_cell))
+    };
+    missing.map(format_missing).into_iter().chain(cells.map(format_cells)).collect()
 }
 
 fn format_notes(ranked: &RankedHeader) -> String {
@@ -120,6 +165,7 @@ pub fn format_answer(answer: &Answer) -> String {
     if sections.is_empty() {
         sections.push("No observations listed. The area is unknown, which does not mean that it is safe.".into());
     }
+    sections.extend(format_included(answer.missing.as_deref(), answer.cells.as_deref()));
     sections.extend([
         format_table(
             ["KIND", "OBSERVATIONS", "PENDING", "GROUND COVERED", "NOT ON BOARD", "NEWEST", "OLDEST", "COMPLETE"],

@@ -6,8 +6,8 @@ use anyhow::Result;
 use cairn_client::{Arrivals, Client, Select, WatchRequest};
 use cairn_node::config::Scope;
 
-use super::arguments::Target;
-use super::query::format_observations;
+use super::arguments::{Included, Target};
+use super::query::{format_included, format_observations};
 use crate::connection::Connection;
 use crate::output::Output;
 use crate::signals::run_until_signal;
@@ -25,6 +25,8 @@ pub struct Arguments {
     /// Also report redundant and superseded observations
     #[arg(long)]
     all: bool,
+    #[command(flatten)]
+    included: Included,
     /// Exit after the first changes
     #[arg(long)]
     once: bool,
@@ -47,6 +49,7 @@ async fn print_arrivals(client: &Client, arguments: &Arguments) -> Result<()> {
         route: arguments.target.read_route(client).await?,
         kinds: arguments.kinds.clone(),
         select: arguments.all.then_some(Select::All),
+        include: arguments.included.list_members(),
         cursor: arguments.cursor.clone(),
         ..WatchRequest::default()
     };
@@ -74,6 +77,7 @@ fn format_arrivals(arrivals: &Arrivals) -> String {
     if !arrivals.removed.is_empty() {
         sections.push(format!("Removed from the answer:\n{}", arrivals.removed.join("\n")));
     }
+    sections.extend(format_included(arrivals.missing.as_deref(), arrivals.cells.as_deref()));
     if arrivals.truncated {
         sections.push("Truncated: the answer has more entries than one response lists.".into());
     }
