@@ -2,6 +2,7 @@
 //!
 //! The links have their own runtime, so that neither their packets nor their disk access can delay a query.
 
+use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
@@ -131,12 +132,12 @@ impl Daemon {
         let build_event = |request| Event::OperatorRecordsPublished { request, records: manifest_records };
         handle.reporter.submit_command(|driver| driver.start_request(build_event, oneshot::channel().0));
 
-        let (runtime, worker_runtime) = build_link_runtimes(role, archive_worker.is_some())?;
-        let workers = worker_runtime.as_ref().unwrap_or(&runtime).handle().clone();
+        let runtime = build_link_runtime(role, archive_worker.is_some())?;
+        let workers = runtime.handle().clone();
         let links = {
             let _context = runtime.enter();
             let settings = LinkSettings { sockets, tls, discovery: config.link.discovery, emulation: config.emulation };
-            LinkManager::new(handle.clone(), workers.clone(), settings)?
+            LinkManager::new(handle.clone(), settings)?
         };
         let first_contacts = (role == Role::Station).then(|| FirstContacts::load(&config.data_directory));
         let driver = Driver::new(node, handle.clone(), assembler, received_manifest, first_contacts, workers.clone());
@@ -159,10 +160,7 @@ impl Daemon {
         workers.spawn(retry_reads_periodically(daemon.handle.clone()));
         workers.spawn(scrub_periodically(daemon.handle.clone(), config.data_directory.clone(), config.storage_bytes));
         daemon.spawn_thread("cairn-driver", move || driver.run_commands(&command_receiver))?;
-        daemon.spawn_thread("cairn-socket", move || {
-            runtime.block_on(links.run_until(stop_links.notified()));
-            drop(worker_runtime);
-        })?;
+        daemon.spawn_thread("cairn-socket", move || runtime.block_on(links.run_until(stop_links.notified())))?;
         Ok(daemon)
     }
 
@@ -256,17 +254,17 @@ fn build_store_listener(reporter: Reporter, restart_request: Arc<Notify>) -> imp
     }
 }
 
-/// Returns the runtime that reads the socket, and the one that runs the connections, except on a robot, where the first
-/// does both. As one task among hundreds of connections, the socket's reader would starve under load.
-fn build_link_runtimes(role: Role, has_archive: bool) -> Result<(Runtime, Option<Runtime>)> {
-    let build_runtime = |builder: &mut Builder| builder.thread_name("cairn-link").enable_all().build();
-    let worker_count = thread::available_parallelism()?.get().min(3);
-    // Each link may wait for the object store, and none of those waits may delay a reception.
-    let blocking_thread_count = if has_archive { 512 } else { 6 };
-    let workers = (role != Role::Robot).then(|| {
-        build_runtime(
-            Builder::new_multi_thread().worker_threads(worker_count).max_blocking_threads(blocking_thread_count),
-        )
-    });
-    Ok((build_runtime(Builder::new_current_thread().max_blocking_threads(2))?, workers.transpose()?))
+/// Returns the runtime whose one thread runs all links, and whose blocking threads access the store for them.
+fn build_link_runtime(role: Role, has_archive: bool) -> io::Result<Runtime> {
+    let blocking_thread_count = match role {
+        // Each link may wait for the object store, and none of those waits may delay a reception.
+        _ if has_archive => 512,
+        Role::Robot => 2,
+        _ => 6,
+    };
+    Builder::new_current_thread()
+        .max_blocking_threads(blocking_thread_count)
+        .thread_name("cairn-link")
+        .enable_all()
+        .build()
 }

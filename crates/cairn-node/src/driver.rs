@@ -6,6 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use cairn_core::Node;
+use cairn_core::beam::{BeamBacklog, BeamTransfer, LinkBacklog};
 use cairn_core::driver::{Action, Event, RequestError, RequestId, Transfer};
 use cairn_core::status::DriverReport;
 use cairn_model::Timestamp;
@@ -278,12 +279,29 @@ impl Driver {
         if self.is_current(link) {
             self.node.poll_transfers(self.handle.now(), peer, credit_bytes, unsent_bytes, &mut transfers);
         }
-        self.handle.reporter.log_events(transfers.iter().cloned().map(|transfer| {
-            let Transfer { item, range, priority, ranked_at, eligible_at } = transfer;
-            let (id_prefix, alias) = (item.id_prefix, item.alias);
-            NodeEvent::TransferPolled { peer, id_prefix, alias, range, priority, ranked_at, eligible_at }
-        }));
+        self.handle.reporter.log_events(transfers.iter().map(|transfer| build_polled_event(peer, transfer)));
         transfers
+    }
+
+    /// Queues the transfers that start on this satellite's beam. See [`Node::poll_beam`].
+    pub fn poll_beam(&mut self, horizon_ms: f64) -> bool {
+        let Some(beam_rate) = self.links.values().find_map(|link| link.get_beam_rate()) else { return false };
+        let to_node_rate = |real_rate| real_rate / self.handle.reporter.clock.speed() / 1e3;
+        let get_backlog = |link: &Arc<Link>| {
+            let (unsent_bytes, rate) = link.outbox.get_backlog();
+            let backlog = LinkBacklog { peer: link.peer, unsent_bytes: unsent_bytes as u64, rate: to_node_rate(rate) };
+            (unsent_bytes > 0 || rate == 0.0).then_some(backlog)
+        };
+        let mut links = Vec::from_iter(self.links.values().filter(|link| link.is_on_beam()).filter_map(get_backlog));
+        links.sort_unstable_by_key(|link| link.peer);
+        let (backlog, mut transfers) =
+            (BeamBacklog { rate: to_node_rate(beam_rate), horizon_ms, links: &links }, vec![]);
+        let has_grants = self.node.poll_beam(self.handle.now(), &backlog, &mut transfers);
+        self.handle.reporter.log_events(transfers.iter().map(|it| build_polled_event(it.peer, &it.transfer)));
+        for BeamTransfer { peer, transfer, turn } in transfers {
+            self.links.get(&peer).into_iter().for_each(|link| link.outbox.push_beam_transfer(transfer.clone(), turn));
+        }
+        has_grants
     }
 
     pub fn report_failed_transfer(&mut self, link: &Arc<Link>, transfer: Transfer) {
@@ -390,7 +408,7 @@ impl Driver {
             }
             Action::TransfersReady { peer } => {
                 if let Some(link) = self.links.get(&peer) {
-                    link.outbox.transfers_ready.notify_one();
+                    link.transfers_ready.notify_one();
                 }
             }
             Action::SetAirTimeShare { peer, share } => {
@@ -560,5 +578,18 @@ impl Driver {
         let mut snapshot = Snapshot::clone(&self.handle.snapshot.load());
         update(&mut snapshot, self.handle.now());
         self.handle.snapshot.store(Arc::new(snapshot));
+    }
+}
+
+fn build_polled_event(peer: NodeId, transfer: &Transfer) -> NodeEvent {
+    let Transfer { item, range, priority, ranked_at, eligible_at } = transfer.clone();
+    NodeEvent::TransferPolled {
+        peer,
+        id_prefix: item.id_prefix,
+        alias: item.alias,
+        range,
+        priority,
+        ranked_at,
+        eligible_at,
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::storage::{StorageClass, get_allocated_bytes};
@@ -30,6 +30,8 @@ const MARK_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct Job {
     pub change: Change,
+    /// The job may wait for others until this long after the start of the last group that had such a job.
+    pub commit_interval: Duration,
     pub callback: Box<dyn FnOnce(Result<Outcome>) + Send>,
 }
 
@@ -52,14 +54,13 @@ impl Committer {
         if !self.unmarked.is_empty() {
             self.run_group(Vec::new());
         }
+        let mut gathered_at = None;
         loop {
             let idle_timeout = if self.unmarked.is_empty() { Duration::MAX } else { MARK_RETRY_INTERVAL };
             let timeout = if self.undecided.is_empty() { idle_timeout } else { RETRY_INTERVAL };
             match receiver.recv_timeout(timeout) {
                 Err(RecvTimeoutError::Disconnected) => return,
-                first => {
-                    self.run_group(first.into_iter().chain(receiver.try_iter()).take(MAX_GROUP_JOB_COUNT).collect())
-                }
+                first => self.run_group(gather_jobs(first.ok(), &receiver, &mut gathered_at)),
             }
         }
     }
@@ -290,6 +291,29 @@ impl Committer {
             Effect::Deleted(row) => drop(self.partials.remove(&row.location.alias)),
         }
     }
+}
+
+/// Returns `first`, the jobs that wait, and those that arrive for as long as all of them allow. A commit costs about as
+/// much for one job as for fifty.
+///
+/// Each commit of payloads causes a write of their headers. So that does not end the wait, but it starts none either.
+fn gather_jobs(first: Option<Job>, receiver: &Receiver<Job>, gathered_at: &mut Option<Instant>) -> Vec<Job> {
+    let (mut jobs, mut interval, mut next) = (Vec::new(), None::<Duration>, first);
+    while let Some(job) = next {
+        if !matches!(job.change, Change::Headers(_)) {
+            interval = Some(interval.map_or(job.commit_interval, |interval| interval.min(job.commit_interval)));
+        }
+        jobs.push(job);
+        if jobs.len() == MAX_GROUP_JOB_COUNT {
+            break;
+        }
+        let timeout = interval.zip(*gathered_at).map(|(interval, time)| interval.saturating_sub(time.elapsed()));
+        next = receiver.recv_timeout(timeout.unwrap_or_default()).ok();
+    }
+    if jobs.iter().any(|job| !job.commit_interval.is_zero()) {
+        *gathered_at = Some(Instant::now());
+    }
+    jobs
 }
 
 /// Returns whether it succeeded. A failure does not refuse the change: a rebuild also takes the custody from the old index.

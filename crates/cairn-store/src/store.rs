@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use cairn_model::fleet::Fleet;
 use cairn_model::storage::{RestoredState, StorageProfile, Transaction};
@@ -108,7 +109,11 @@ impl Store {
     }
 
     pub(crate) fn submit_change(&self, change: Change, callback: impl FnOnce(Result<Outcome>) + Send + 'static) {
-        if let Err(mpsc::SendError(job)) = self.0.jobs.send(Job { change, callback: Box::new(callback) }) {
+        self.submit_job(Job { change, commit_interval: Duration::ZERO, callback: Box::new(callback) });
+    }
+
+    pub(crate) fn submit_job(&self, job: Job) {
+        if let Err(mpsc::SendError(job)) = self.0.jobs.send(job) {
             (job.callback)(Err(io::Error::other("the store's thread has panicked").into()));
         }
     }

@@ -1,6 +1,7 @@
 //! Streaming writes. A writer buffers less than one chunk and has no file descriptor of its own.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use cairn_model::alias::{Alias, StreamId};
 use cairn_model::chunk::ChunkHashes;
@@ -14,6 +15,7 @@ use cairn_model::storage::{StorageClass, get_allocated_bytes};
 
 use crate::change::{Change, FinishedWrite, Outcome};
 use crate::chunking::{ChunkSplitter, PayloadHasher};
+use crate::committer::Job;
 use crate::error::{Result, StoreError};
 use crate::index::row::find_row;
 use crate::record::{Location, RecordHead};
@@ -47,6 +49,8 @@ struct RangeWriter {
     range: ByteRange,
     received_bytes: usize,
     failed_sync_count: u64,
+    /// See [`Job::commit_interval`].
+    commit_interval: Duration,
     /// The first error, which every later write repeats.
     error: Option<StoreError>,
 }
@@ -54,7 +58,15 @@ struct RangeWriter {
 impl RangeWriter {
     fn new(store: &Store, extent: Option<Arc<Extent>>, range: ByteRange) -> Self {
         let (store, failed_sync_count) = (store.clone(), store.volume().records.segments.count_failed_syncs());
-        Self { extent, store, range, received_bytes: 0, failed_sync_count, error: None }
+        Self {
+            extent,
+            store,
+            range,
+            received_bytes: 0,
+            failed_sync_count,
+            commit_interval: Duration::ZERO,
+            error: None,
+        }
     }
 
     /// Returns the error of a stream that ends after `extra_bytes` more.
@@ -102,16 +114,17 @@ impl RangeWriter {
                 return self.report_failure(error, callback);
             }
         }
-        let Self { extent, store, range, failed_sync_count, .. } = self;
+        let Self { extent, store, range, failed_sync_count, commit_interval, .. } = self;
         let (id, item) = (envelope.id(), Arc::new(envelope.to_item(&store.volume().get_fleet())));
         let write =
             FinishedWrite { extent, envelope, item: item.clone(), range: range.clone(), class, failed_sync_count };
-        store.submit_change(Change::Write(Box::new(write)), move |result| {
+        let callback = Box::new(move |result: Result<Outcome>| {
             callback(result.map(|outcome| {
                 let Outcome { is_complete, duplicate_bytes, .. } = outcome;
                 StoredPayload { id, item, range, is_complete, class, duplicate_bytes }
             }));
         });
+        store.submit_job(Job { change: Change::Write(Box::new(write)), commit_interval, callback });
     }
 
     /// Frees the space before the state machine hears of the failure.
@@ -192,6 +205,11 @@ impl ReceptionWriter {
                 writer.write_at(offset, chunk)
             })
         })
+    }
+
+    /// Lets the range wait for others, so that a busy store commits such ranges once per `interval`.
+    pub fn set_commit_interval(&mut self, interval: Duration) {
+        self.writer.commit_interval = interval;
     }
 
     /// Returns the error that has ended the writes. [`Self::finish`] succeeds despite it if there is a verified prefix.

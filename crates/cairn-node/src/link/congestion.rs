@@ -14,8 +14,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use quinn::congestion::{Controller, ControllerFactory};
 use quinn_proto::RttEstimator;
+use quinn_proto::congestion::{Controller, ControllerFactory};
 
 use self::opening::OpeningWindow;
 use self::shared::SharedChannelWindow;
@@ -86,7 +86,7 @@ impl State {
             // quinn's own round-trip time would widen the window as a queue grows, before the rate has been lowered.
             RateSource::Dedicated(estimator) => estimator.get_rtt().unwrap_or_else(|| self.profile.estimate_rtt()),
             RateSource::Shared(window) => window.get_rtt(),
-        };
+        } + self.profile.get_peer_ack_hold();
         if self.excess_bytes > self.get_max_excess_bytes() {
             (self.get_rate() * rtt.as_secs_f64()).max(4.0 * PACKET_BYTES)
         } else if let RateSource::Shared(_) = self.source {
@@ -113,13 +113,13 @@ impl RateController {
         controller
     }
 
-    pub fn from_connection(connection: &quinn::Connection) -> Self {
-        let controller = connection.congestion_state().into_any().downcast::<Self>();
+    fn from_connection(connection: &quinn_proto::Connection) -> Self {
+        let controller = connection.congestion_state().clone_box().into_any().downcast::<Self>();
         *controller.expect("every transport configuration has a rate controller")
     }
 
     /// Returns the controller of `connection`, restarted with the `profile` of the authenticated peer.
-    pub fn restart_for(connection: &quinn::Connection, profile: LinkProfile) -> Self {
+    pub fn restart_for(connection: &quinn_proto::Connection, profile: LinkProfile) -> Self {
         let controller = Self::from_connection(connection);
         let mut state = State::new(profile);
         state.tail_probe.set_min_rtt(connection.min_rtt());
@@ -152,7 +152,7 @@ impl RateController {
     }
 
     /// See [`TailProbe::poll_probe`].
-    pub fn poll_probe(&self, now: Instant) -> (bool, Duration) {
+    pub fn poll_probe(&self, now: Instant) -> (bool, Option<Instant>) {
         let State { profile, tail_probe, .. } = &mut *self.state.lock();
         tail_probe.poll_probe(profile, now)
     }

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quinn::ConnectionId;
+use quinn_proto::ConnectionId;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 

@@ -8,7 +8,7 @@ use cairn_model::Timestamp;
 use cairn_model::fleet::{NodeId, Role};
 
 use super::endpoint::PathKind;
-use super::profile::{LinkProfile, LinkScale, PlanHint};
+use super::profile::{BeamSide, LinkProfile, LinkScale, PlanHint};
 use super::resolver::Resolver;
 use crate::address::LinkAddress;
 use crate::emulation::EmulationConfig;
@@ -117,10 +117,31 @@ impl PeerDirectory {
         }
     }
 
-    pub fn build_profile(&self, hint: PlanHint, address: SocketAddr) -> LinkProfile {
+    fn get_scale(&self) -> LinkScale {
         let payload_scale = self.emulation.as_ref().map_or(1.0, |emulation| emulation.payload_scale);
-        let scale = LinkScale { speed: self.handle.reporter.clock.speed(), payload_scale };
-        LinkProfile::new(hint, self.handle.id, scale, address.is_ipv4())
+        LinkScale { speed: self.handle.reporter.clock.speed(), payload_scale }
+    }
+
+    pub fn build_profile(&self, peer: NodeId, hint: PlanHint, address: SocketAddr) -> LinkProfile {
+        LinkProfile::new(hint, self.handle.id, self.get_scale(), address.is_ipv4()).with_beam(self.find_beam_side(peer))
+    }
+
+    /// Returns the wire bytes per real second of the beam of `node`, if it is a satellite with one.
+    pub fn find_beam_rate(&self, node: NodeId) -> Option<f64> {
+        let LinkScale { speed, payload_scale } = self.get_scale();
+        let beam = self.snapshot.plan.get_beam(node)?.replace_implausible_values(payload_scale)?;
+        (self.snapshot.fleet.get_role(node) == Some(Role::Satellite)).then_some(beam.down_bps as f64 / 8.0 * speed)
+    }
+
+    pub fn find_beam_side(&self, peer: NodeId) -> BeamSide {
+        let find_rate = |satellite, robot| {
+            self.find_beam_rate(satellite).filter(|_| self.snapshot.fleet.get_role(robot) == Some(Role::Robot))
+        };
+        match (find_rate(self.handle.id, peer), find_rate(peer, self.handle.id)) {
+            (Some(rate), _) => BeamSide::Own(rate),
+            (None, Some(_)) => BeamSide::Peer,
+            (None, None) => BeamSide::Neither,
+        }
     }
 
     fn index_peers(&mut self) {

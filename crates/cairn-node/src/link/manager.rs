@@ -14,9 +14,8 @@ use std::time::Duration;
 use anyhow::Result;
 use cairn_model::Timestamp;
 use cairn_model::fleet::NodeId;
-use quinn::{Connection, Incoming};
-use tokio::runtime;
-use tokio::sync::{mpsc, watch};
+use quinn_proto::Incoming;
+use tokio::sync::{Notify, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -25,6 +24,9 @@ use self::neighbors::{Neighbors, TrafficTotals};
 use self::search::SearchTimers;
 use super::Link;
 use super::beacon::{Beacon, BeaconKind, ReceivedBeacon};
+use super::beam_poller::poll_beam;
+use super::burst_writer::BurstWriter;
+use super::connection::Connection;
 use super::directory::PeerDirectory;
 use super::discovery::Discovery;
 use super::endpoint::{
@@ -33,6 +35,7 @@ use super::endpoint::{
 use super::manifest_request::ManifestRequests;
 use super::outbox::Outbox;
 use super::profile::PlanHint;
+use super::receiver::MAX_QUEUED_WRITE_COUNT;
 use super::sender::compute_read_ahead_bytes;
 use super::tls::{TlsConfigs, authenticate_connection, get_peer_certificate};
 use crate::config::DiscoveryConfig;
@@ -57,8 +60,6 @@ pub struct LinkSettings {
 pub struct LinkManager {
     handle: NodeHandle,
     directory: PeerDirectory,
-    /// Runs the links.
-    workers: runtime::Handle,
     endpoint: Endpoint,
     discovery: Discovery,
     beacons: mpsc::Receiver<ReceivedBeacon>,
@@ -66,6 +67,10 @@ pub struct LinkManager {
     attempts: HashMap<NodeId, Attempt>,
     /// By peer: [`Link::receptions`].
     receptions: HashMap<NodeId, watch::Sender<()>>,
+    /// [`Link::write_queue`].
+    write_queue: Arc<Semaphore>,
+    /// The [`Link::transfers_ready`] of the links on this node's beam.
+    beam_transfers_ready: Arc<Notify>,
     neighbors: Neighbors,
     manifest_requests: ManifestRequests,
     link_tasks: JoinSet<Arc<Link>>,
@@ -77,21 +82,22 @@ pub struct LinkManager {
 }
 
 impl LinkManager {
-    /// Must be called in the context of the runtime that will run it, which also reads the socket.
-    pub fn new(handle: NodeHandle, workers: runtime::Handle, settings: LinkSettings) -> io::Result<Self> {
+    /// Must be called in the context of the runtime that will run it and its links, which has one thread.
+    pub fn new(handle: NodeHandle, settings: LinkSettings) -> io::Result<Self> {
         let LinkSettings { sockets, tls, discovery, emulation } = settings;
         let (beacon_sender, beacons) = mpsc::channel(MAX_QUEUED_BEACON_COUNT);
         Ok(Self {
             directory: PeerDirectory::new(handle.clone(), emulation),
             discovery: Discovery::new(discovery, &handle.get_snapshot().fleet, beacon_sender.clone())?,
-            endpoint: Endpoint::new(handle.id, sockets, beacon_sender, tls, workers.clone())?,
+            endpoint: Endpoint::new(handle.id, sockets, beacon_sender, tls, handle.reporter.clock.speed())?,
             started_at: handle.now(),
             handle,
-            workers,
             beacons,
             links: HashMap::new(),
             attempts: HashMap::new(),
             receptions: HashMap::new(),
+            write_queue: Arc::new(Semaphore::new(MAX_QUEUED_WRITE_COUNT)),
+            beam_transfers_ready: Arc::default(),
             neighbors: Neighbors::default(),
             manifest_requests: ManifestRequests::default(),
             link_tasks: JoinSet::new(),
@@ -104,6 +110,8 @@ impl LinkManager {
     pub async fn run_until(mut self, stop: impl Future) {
         let (mut stop, mut clock_changes) = (pin!(stop), self.handle.reporter.clock.subscribe());
         let mut wake_at = Instant::now() + START_MARGIN;
+        self.endpoint.packets.set_beam_rate(self.directory.find_beam_rate(self.handle.id));
+        tokio::spawn(poll_beam(self.handle.clone(), self.beam_transfers_ready.clone()));
         loop {
             tokio::select! {
                 _ = &mut stop => break,
@@ -114,7 +122,7 @@ impl LinkManager {
                     wake_at = wake_at.min(Instant::now() + MIN_REAL_INTERVAL);
                 }
                 Some(beacon) = self.beacons.recv() => self.handle_beacon(&beacon),
-                Some(event) = self.endpoint.receive_event() => match event {
+                event = self.endpoint.receive_event() => match event {
                     EndpointEvent::Dialed(incoming) => self.accept_dial(*incoming).await,
                     EndpointEvent::HandshakeFinished { dialed_peer, path_kind, result } => {
                         if let Some(peer) = dialed_peer {
@@ -141,7 +149,7 @@ impl LinkManager {
                 }
             }
         }
-        let close = async { tokio::join!(self.endpoint.close_connections(), self.link_tasks.join_all()) };
+        let close = async { tokio::join!(self.endpoint.packets.close_connections(), self.link_tasks.join_all()) };
         let _ = timeout(CLOSE_TIMEOUT, close).await;
     }
 
@@ -169,18 +177,21 @@ impl LinkManager {
     /// The claimed dialer only selects timers and buffer sizes. The certificate decides who the peer is.
     async fn accept_dial(&mut self, incoming: Incoming) {
         let source = incoming.remote_address();
-        let Some((peer, path_kind)) = find_claimed_dialer(&incoming) else { return incoming.ignore() };
+        let Some((peer, path_kind)) = find_claimed_dialer(&incoming) else {
+            return self.endpoint.packets.ignore_dial(incoming);
+        };
         if !self.admit_handshake(peer) {
-            return incoming.refuse();
+            return self.endpoint.packets.refuse_dial(incoming);
         }
-        let mut profile = self.directory.build_profile(self.directory.find_hint(peer, path_kind), source);
+        let mut profile = self.directory.build_profile(peer, self.directory.find_hint(peer, path_kind), source);
         let max_age = self.to_real_interval(LOSS_EVIDENCE_MS);
         let attempt = self.attempts.entry(peer).or_default();
         if attempt.record_incoming_dial(Instant::now(), max_age) {
             profile = profile.assume_high_loss();
         }
-        // The copy leaves while the answer is on its way and the dialer replies, when this direction is idle.
-        if profile.expects_loss() && attempt.allow_duplicate_answer(profile.get_dial_interval()) {
+        // The copy leaves while the answer is on its way and the dialer replies, when this direction is idle. A beam is not.
+        let is_copy_useful = if profile.is_on_own_beam() { profile.is_lossy() } else { profile.expects_loss() };
+        if is_copy_useful && attempt.allow_duplicate_answer(profile.get_dial_interval()) {
             self.endpoint.duplicate_handshake(source);
         }
         self.endpoint.accept_dial(incoming, path_kind, &profile).await;
@@ -190,32 +201,38 @@ impl LinkManager {
         // A manifest that arrives after this is checked against the open link.
         self.refresh_snapshot();
         let peer = self.authenticate_new_connection(&connection).inspect_err(|error| {
-            self.manifest_requests.refuse_link(connection.clone(), error.to_string(), &self.handle, &self.workers);
+            self.manifest_requests.refuse_link(connection.clone(), error.to_string(), &self.handle);
         })?;
         anyhow::ensure!(peer != self.handle.id, "the peer presented this node's own certificate");
         if self.is_crossed_by_preferred_link(peer, &connection) {
-            connection.close(0u32.into(), b"both nodes dialed");
+            connection.close("both nodes dialed");
             return Ok(());
         }
         let hint = self.directory.find_hint(peer, path_kind);
         let contact = hint.get_contact().copied();
-        let profile = self.directory.build_profile(hint, connection.remote_address());
+        let profile = self.directory.build_profile(peer, hint, connection.remote_address());
         // An encounter that was never planned says nothing about the clock.
         if contact.is_some() {
             self.was_last_link_scheduled = matches!(hint, PlanHint::Scheduled(_));
         }
-        let outbox = Outbox::new(compute_read_ahead_bytes(&profile, profile.send_rate));
+        let outbox = Outbox::new(compute_read_ahead_bytes(&profile, profile.send_rate), connection.get_waker());
+        let transfers_ready = if profile.is_on_own_beam() { self.beam_transfers_ready.clone() } else { Arc::default() };
         let link = Arc::new(Link {
             peer,
             outbox,
+            transfers_ready,
             connection,
             opened_at: Instant::now(),
             contact,
             path_kind,
             profile: profile.into(),
             receptions: self.receptions.entry(peer).or_default().clone(),
+            write_queue: self.write_queue.clone(),
             discarded: Default::default(),
         });
+        self.endpoint
+            .packets
+            .attach_writer(&link.connection, BurstWriter::new(link.clone(), self.handle.reporter.clone())?);
         self.links.insert(peer, link.clone());
         let (address, takes_turns) = (link.connection.remote_address(), self.directory.is_encounter(peer));
         if let Some(displaced) = self.neighbors.add_link(peer, address, takes_turns, Instant::now()) {
@@ -225,7 +242,7 @@ impl LinkManager {
         self.directory.record_link(peer, address);
         let (handle, opened_link) = (self.handle.clone(), link.clone());
         handle.reporter.submit_command(|driver| driver.open_link(opened_link));
-        self.link_tasks.spawn_on(link.carry_traffic(handle), &self.workers);
+        self.link_tasks.spawn(link.carry_traffic(handle));
         Ok(())
     }
 
@@ -239,7 +256,7 @@ impl LinkManager {
         for link in self.links.values() {
             let hint = self.directory.find_hint(link.peer, link.path_kind);
             if hint != PlanHint::Unplanned {
-                *link.profile.lock() = self.directory.build_profile(hint, link.connection.remote_address());
+                *link.profile.lock() = self.directory.build_profile(link.peer, hint, link.connection.remote_address());
             }
             if let Some(displaced) =
                 self.neighbors.set_takes_turns(link.peer, self.directory.is_encounter(link.peer), now)
@@ -299,14 +316,17 @@ impl LinkManager {
         if !self.directory.refresh_snapshot() {
             return;
         }
+        self.endpoint.packets.set_beam_rate(self.directory.find_beam_rate(self.handle.id));
         // A peer may have a new address.
         self.search_timers = SearchTimers::default();
         for link in self.links.values() {
             let hint = self.directory.find_hint(link.peer, link.path_kind);
             if let Err(error) = authenticate_connection(&link.connection, &self.handle.keyring) {
                 link.close(&error.to_string());
+            } else if self.directory.find_beam_side(link.peer) != link.get_profile().beam_side {
+                link.close("the plan changed the beam");
             } else if hint != PlanHint::Unplanned
-                && self.directory.build_profile(hint, link.connection.remote_address()) != link.get_profile()
+                && self.directory.build_profile(link.peer, hint, link.connection.remote_address()) != link.get_profile()
             {
                 link.close("the plan changed the contact");
             }

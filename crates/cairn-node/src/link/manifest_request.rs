@@ -16,11 +16,10 @@ use cairn_model::fleet::{NodeId, Role};
 use cairn_model::message::{Message, RecordList, RecordVersion};
 use cairn_model::record::{Audience, Record, RecordKey, RecordKind};
 use parking_lot::Mutex;
-use quinn::Connection;
 use rustls_pki_types::CertificateDer;
-use tokio::runtime;
 use tokio::time::{Instant, timeout};
 
+use super::connection::Connection;
 use super::receiver::read_message;
 use super::tls::get_peer_certificate;
 use crate::fleet::certificates::extract_node;
@@ -47,15 +46,15 @@ impl ManifestRequests {
     }
 
     /// Closes `connection` with `reason`, after a request if one is due. The peer's next dial is judged anew.
-    pub fn refuse_link(&self, connection: Connection, reason: String, handle: &NodeHandle, workers: &runtime::Handle) {
+    pub fn refuse_link(&self, connection: Connection, reason: String, handle: &NodeHandle) {
         let certificate = get_peer_certificate(&connection).ok();
         let peer = certificate.as_ref().and_then(|certificate| extract_node(certificate).ok());
         let Some((peer, certificate)) = peer.filter(|peer| self.is_due(*peer)).zip(certificate) else {
-            return connection.close(0u32.into(), reason.as_bytes());
+            return connection.close(&reason);
         };
         let (handle, due_at) = (handle.clone(), self.due_at.clone());
         due_at.lock().insert(peer, Instant::now() + REQUEST_TIMEOUT);
-        workers.spawn(async move {
+        tokio::spawn(async move {
             let fleet = handle.get_snapshot().fleet.clone();
             let is_listed = peer.index() < fleet.nodes.len();
             let stations = fleet.nodes.iter().zip(0..).filter(|(member, _)| !is_listed && member.role == Role::Station);
@@ -76,7 +75,7 @@ impl ManifestRequests {
                 handle.reporter.submit_command(move |driver| driver.record_unlisted_peer(peer, may_be_in_service));
             }
             due_at.lock().insert(peer, Instant::now() + handle.reporter.clock.to_real_duration(REQUEST_INTERVAL_MS));
-            connection.close(0u32.into(), reason.as_bytes());
+            connection.close(&reason);
         });
     }
 }
@@ -98,17 +97,17 @@ async fn fetch_answer(
     keyring: &Keyring,
 ) -> Result<Answer> {
     let end_key = Section::Settings.get_key(Audience::All, 0);
-    // Dropping the stream would end it, and the peer would close the connection.
-    let mut output = connection.open_uni().await?;
+    let mut frames = Vec::new();
     for keys in [page_keys, station_keys, &[end_key], &[end_key]].into_iter().filter(|keys| !keys.is_empty()) {
         let entries = keys.iter().map(|key| RecordVersion::new(*key, 0)).collect();
         let request = Message::Request(RecordList { entries, is_last: false }).into_bytes();
-        output.write_all(&[&(request.len() as u32).to_be_bytes()[..], &request].concat()).await?;
+        frames.extend([&(request.len() as u32).to_be_bytes()[..], &request].concat());
     }
-    let (mut input, mut bulk_buffer) = (connection.accept_uni().await?, Vec::new());
+    connection.send_request(&frames)?;
+    let mut bulk_buffer = Vec::new();
     let mut answer = Answer { pages: Vec::new(), has_station_record: false };
     loop {
-        let Some(Message::Record(bytes)) = Message::parse(read_message(&mut input, &mut bulk_buffer).await?.0)? else {
+        let Some(Message::Record(bytes)) = Message::parse(read_message(connection, &mut bulk_buffer).await?.0)? else {
             continue;
         };
         let record = Record::parse(bytes)?;

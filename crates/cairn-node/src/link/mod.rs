@@ -3,8 +3,13 @@
 //! Each side opens two unidirectional streams. The first carries control messages; the second carries
 //! payload frames in the order in which the state machine released them.
 
+mod ack_hold;
 mod beacon;
+mod beam;
+mod beam_poller;
+mod burst_writer;
 mod congestion;
+mod connection;
 mod dial_log;
 mod directory;
 mod discovery;
@@ -13,6 +18,7 @@ mod manager;
 mod manifest_request;
 mod outbox;
 mod pacer;
+mod packet_loop;
 mod profile;
 mod rate;
 mod reassembly;
@@ -20,6 +26,7 @@ mod receiver;
 mod resolver;
 mod sender;
 mod socket;
+mod tick;
 mod tls;
 
 use std::sync::Arc;
@@ -28,15 +35,16 @@ use std::time::Duration;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::NodeId;
 use cairn_model::plan::Contact;
+use connection::Connection;
 use endpoint::PathKind;
 pub(crate) use manager::{LinkManager, LinkSettings};
 use outbox::Outbox;
 use parking_lot::Mutex;
-use profile::LinkProfile;
-use quinn::Connection;
+use profile::{BeamSide, LinkProfile};
+use quinn_proto::ConnectionError;
 pub(crate) use socket::bind_sockets;
 pub(crate) use tls::TlsConfigs;
-use tokio::sync::watch;
+use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::handle::NodeHandle;
 
@@ -55,6 +63,8 @@ const HANDSHAKE_PACKET_COUNT: u32 = 24;
 pub(crate) struct Link {
     pub peer: NodeId,
     pub outbox: Outbox,
+    /// Notified for [`cairn_core::driver::Action::TransfersReady`]. The links on a beam share it.
+    pub transfers_ready: Arc<Notify>,
     connection: Connection,
     opened_at: tokio::time::Instant,
     /// The pair's contact that was nearest in time when the link opened.
@@ -64,6 +74,8 @@ pub(crate) struct Link {
     profile: Mutex<LinkProfile>,
     /// Each incoming transfer subscribes until its result has been reported. Successive links to one peer share it.
     receptions: watch::Sender<()>,
+    /// All links share it. See [`receiver::MAX_QUEUED_WRITE_COUNT`].
+    write_queue: Arc<Semaphore>,
     /// The aliases whose incoming transfers are not stored.
     discarded: watch::Sender<AliasSet>,
 }
@@ -73,22 +85,30 @@ impl Link {
         *self.profile.lock()
     }
 
+    /// Returns whether this node sends on a beam. That never changes while the link is open.
+    pub fn is_on_beam(&self) -> bool {
+        self.get_profile().is_on_own_beam()
+    }
+
+    /// Returns the wire bytes per real second of the beam on which this node sends.
+    pub fn get_beam_rate(&self) -> Option<f64> {
+        if let BeamSide::Own(rate) = self.get_profile().beam_side { Some(rate) } else { None }
+    }
+
     /// Returns whether a payload is being transferred, in either direction.
     fn is_transferring(&self) -> bool {
         self.outbox.has_payload() || !self.receptions.is_closed()
     }
 
     pub fn close(&self, reason: &str) {
-        if self.connection.close_reason().is_none() {
-            self.connection.close(0u32.into(), reason.as_bytes());
-        }
+        self.connection.close(reason);
     }
 
     /// Returns the start of the reason that the peer gave, if it has closed the connection with one.
     pub fn get_peer_close_reason(&self) -> Option<String> {
         let reason = match self.connection.close_reason()? {
-            quinn::ConnectionError::ApplicationClosed(close) => close.reason,
-            quinn::ConnectionError::ConnectionClosed(close) => close.reason,
+            ConnectionError::ApplicationClosed(close) => close.reason,
+            ConnectionError::ConnectionClosed(close) => close.reason,
             _ => return None,
         };
         (!reason.is_empty()).then(|| String::from_utf8_lossy(&reason).chars().take(MAX_REASON_LENGTH).collect())
@@ -126,10 +146,9 @@ impl Link {
         tracing::info!(peer = peer_name, address = %self.connection.remote_address(), "link opened");
         let send = async {
             let Err(error) = tokio::select! {
-                result = sender::write_bursts(&self, &handle) => result,
                 result = sender::read_transfers(&self, &handle) => result,
                 error = self.wait_for_stalled_handshake() => Err(error),
-                error = self.connection.closed() => Err(error.into()),
+                error = self.connection.wait_until_closed() => Err(error.into()),
             };
             self.close(&error.to_string());
         };

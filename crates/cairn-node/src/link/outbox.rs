@@ -10,10 +10,14 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use cairn_core::beam::Turn;
+use cairn_core::driver::Transfer;
 use cairn_core::lanes::LaneBytes;
 use cairn_model::message::{Message, ProtocolError};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
+
+use super::connection::ConnectionWaker;
 
 /// The frame is a part of a bulk message, of which more follow.
 pub const FRAGMENT_FLAG: u32 = 1 << 31;
@@ -94,9 +98,32 @@ struct State {
     air_time_share: Option<f64>,
     /// The number of payload bytes that the reader keeps queued.
     read_ahead_bytes: usize,
+    /// What the beam's scheduler has started, and the reader has not taken.
+    beam_transfers: Vec<Transfer>,
+    /// The payload bytes of the beam's transfers that are not in `payload` yet.
+    unread_bytes: usize,
+    /// Oldest first: the turn of each of the beam's transfers that has unsent bytes, and the payload stream's offset at
+    /// its end, once it has been read.
+    turns: VecDeque<(Turn, Option<u64>)>,
+    /// The payload stream's offset at the front of `payload`.
+    sent_offset: u64,
+    /// See [`cairn_core::beam::LinkBacklog::rate`]. It is per real second here.
+    available_rate: f64,
 }
 
 impl State {
+    fn is_empty(&self) -> bool {
+        self.control.byte_count + self.payload.byte_count == 0 && self.bulk_messages.is_empty()
+    }
+
+    /// Returns the stream bytes that may leave now.
+    fn count_waiting_bytes(&self) -> LaneBytes {
+        let payload_bytes =
+            if self.has_first_demand { self.first_transfer_bytes.unwrap_or(0) } else { self.payload.byte_count };
+        let [urgent, bulk, payload] = [self.control.byte_count, self.bulk_bytes, payload_bytes].map(|it| it as f64);
+        LaneBytes { urgent, bulk, payload }
+    }
+
     fn push_bulk(&mut self, message: BulkMessage) {
         self.bulk_bytes += FRAME_PREFIX_BYTES + message.unsent.len();
         self.has_first_demand |= message.is_first_demand;
@@ -128,18 +155,27 @@ impl State {
     }
 }
 
-#[derive(Default)]
 pub struct Outbox {
     state: Mutex<State>,
-    filled: Notify,
+    writer: ConnectionWaker,
     drained: Notify,
-    /// Notified for [`cairn_core::driver::Action::TransfersReady`].
-    pub transfers_ready: Notify,
+    beam_transfers_started: Notify,
 }
 
 impl Outbox {
-    pub fn new(read_ahead_bytes: usize) -> Self {
-        Self { state: Mutex::new(State { read_ahead_bytes, ..State::default() }), ..Self::default() }
+    /// `writer` is woken when bytes enter an empty outbox.
+    pub fn new(read_ahead_bytes: usize, writer: ConnectionWaker) -> Self {
+        let state = Mutex::new(State { read_ahead_bytes, ..State::default() });
+        Self { state, writer, drained: Notify::new(), beam_transfers_started: Notify::new() }
+    }
+
+    /// Returns the state, for a change that adds bytes.
+    fn lock_for_push(&self) -> MutexGuard<'_, State> {
+        let state = self.state.lock();
+        if state.is_empty() {
+            self.writer.wake();
+        }
+        state
     }
 
     pub fn get_read_ahead_bytes(&self) -> usize {
@@ -153,7 +189,7 @@ impl Outbox {
 
     /// Fails if the control bytes that now wait exceed their limit.
     pub fn push_message(&self, message: Bytes, is_bulk: bool) -> Result<(), ProtocolError> {
-        let mut state = self.state.lock();
+        let mut state = self.lock_for_push();
         if is_bulk {
             let is_first_demand = std::mem::take(&mut state.awaits_first_demand);
             state.push_bulk(BulkMessage { unsent: message, has_headers: false, is_first_demand });
@@ -161,25 +197,68 @@ impl Outbox {
             state.awaits_first_demand |= Message::is_opening_demand(&message);
             state.control.push_frame(message, 0);
         }
-        self.filled.notify_one();
         let queued_bytes = state.control.byte_count + state.bulk_bytes;
         ProtocolError::check_limit("unsent_control_bytes", queued_bytes, MAX_QUEUED_CONTROL_BYTES)
     }
 
     /// Queues a bulk message whose end sets [`Burst::completes_headers`].
     pub fn push_headers(&self, message: Bytes) {
-        self.state.lock().push_bulk(BulkMessage { unsent: message, has_headers: true, is_first_demand: false });
-        self.filled.notify_one();
+        self.lock_for_push().push_bulk(BulkMessage { unsent: message, has_headers: true, is_first_demand: false });
     }
 
-    pub fn push_payload(&self, chunks: impl IntoIterator<Item = Bytes>) {
-        let mut state = self.state.lock();
-        for chunk in chunks {
-            // The first of all is a transfer's frame.
-            state.first_transfer_bytes.get_or_insert(chunk.len() + 1);
-            state.payload.push(chunk);
+    /// Queues a `chunk` of a transfer behind its `prefix`, which is the transfer's frame or a marker.
+    pub fn push_payload(&self, prefix: Bytes, chunk: Bytes) {
+        let mut state = self.lock_for_push();
+        state.first_transfer_bytes.get_or_insert(prefix.len() + 1);
+        state.unread_bytes = state.unread_bytes.saturating_sub(chunk.len());
+        state.payload.push(prefix);
+        state.payload.push(chunk);
+    }
+
+    /// Gives up the `unread_bytes` of a transfer. `marker` tells the peer, if the frame has been queued.
+    pub fn abort_transfer(&self, unread_bytes: usize, marker: Option<Bytes>) {
+        let mut state = self.lock_for_push();
+        state.unread_bytes = state.unread_bytes.saturating_sub(unread_bytes);
+        marker.into_iter().for_each(|marker| state.payload.push(marker));
+    }
+
+    /// Notes that the reader has queued the end of a transfer.
+    pub fn finish_transfer(&self) {
+        let state = &mut *self.state.lock();
+        if let Some((_, end_offset)) = state.turns.iter_mut().find(|(_, end_offset)| end_offset.is_none()) {
+            *end_offset = Some(state.sent_offset + state.payload.byte_count as u64);
         }
-        self.filled.notify_one();
+    }
+
+    pub fn push_beam_transfer(&self, transfer: Transfer, turn: Turn) {
+        let mut state = self.state.lock();
+        state.unread_bytes += transfer.range.len();
+        state.turns.push_back((turn, None));
+        state.beam_transfers.push(transfer);
+        self.beam_transfers_started.notify_one();
+    }
+
+    pub async fn take_beam_transfers(&self) -> Vec<Transfer> {
+        self.beam_transfers_started.notified().await;
+        std::mem::take(&mut self.state.lock().beam_transfers)
+    }
+
+    pub fn set_available_rate(&self, rate: f64) {
+        self.state.lock().available_rate = rate;
+    }
+
+    /// Returns the unsent bytes of the beam's transfers, and the last value of [`Self::set_available_rate`].
+    pub fn get_backlog(&self) -> (usize, f64) {
+        let state = self.state.lock();
+        (state.unread_bytes + state.payload.byte_count, state.available_rate)
+    }
+
+    /// Returns the stream bytes that may leave now, and the lowest turn of the unsent transfers.
+    pub fn get_waiting_bytes(&self) -> (LaneBytes, Turn) {
+        let state = &mut *self.state.lock();
+        let sent_offset = state.sent_offset;
+        while state.turns.pop_front_if(|(_, end_offset)| end_offset.is_some_and(|it| it <= sent_offset)).is_some() {}
+        (state.count_waiting_bytes(), state.turns.iter().map(|(turn, _)| *turn).min().unwrap_or(Turn::FIRST))
     }
 
     pub fn has_payload(&self) -> bool {
@@ -205,15 +284,8 @@ impl Outbox {
         }
     }
 
-    pub async fn wait_for_data(&self) {
-        while self.is_empty() {
-            self.filled.notified().await;
-        }
-    }
-
-    fn is_empty(&self) -> bool {
-        let state = self.state.lock();
-        state.control.byte_count + state.payload.byte_count == 0 && state.bulk_messages.is_empty()
+    pub fn is_empty(&self) -> bool {
+        self.state.lock().is_empty()
     }
 
     /// Removes up to `max_bytes` of the messages that payload may not overtake.
@@ -226,15 +298,13 @@ impl Outbox {
     /// Removes up to `max_bytes`, divided between the lanes by [`LaneBytes::divide_bytes`].
     pub fn pop_burst(&self, max_bytes: usize) -> Burst {
         let (state, mut burst) = (&mut *self.state.lock(), Burst::default());
-        let payload_bytes =
-            if state.has_first_demand { state.first_transfer_bytes.unwrap_or(0) } else { state.payload.byte_count };
-        let [urgent, bulk, payload] =
-            [state.control.byte_count, state.bulk_bytes, payload_bytes].map(|bytes| bytes as f64);
-        let allowed = LaneBytes { urgent, bulk, payload }.divide_bytes(max_bytes as f64);
+        let waiting = state.count_waiting_bytes();
+        let (allowed, payload_bytes) = (waiting.divide_bytes(max_bytes as f64), waiting.payload as usize);
         state.frame_bulk(allowed.bulk as usize, &mut burst);
         burst.byte_count = state.control.pop(max_bytes, &mut burst.control);
         let popped_bytes = state.payload.pop(payload_bytes.min(max_bytes - burst.byte_count), &mut burst.payload);
         burst.byte_count += popped_bytes;
+        state.sent_offset += popped_bytes as u64;
         state.first_transfer_bytes = state.first_transfer_bytes.map(|bytes| bytes.saturating_sub(popped_bytes));
         if state.payload.byte_count <= state.read_ahead_bytes {
             self.drained.notify_one();
@@ -255,9 +325,9 @@ mod tests {
 
     #[test]
     fn urgent_message_interrupts_a_bulk_one_which_shares_each_burst_with_payload() {
-        let outbox = Outbox::new(0);
+        let outbox = Outbox::new(0, ConnectionWaker::default());
         outbox.push_headers("ABCDEFGH".into());
-        outbox.push_payload(["0123456789abcdefgh".into()]);
+        outbox.push_payload("0".into(), "123456789abcdefgh".into());
         assert_eq!(pop_streams(&outbox), (b"\x80\0\0\x04ABCD".into(), "01234567".into(), false));
         outbox.push_message("UU".into(), false).unwrap();
         assert_eq!(pop_streams(&outbox), (b"\0\0\0\x02UU\x80\0\0\x01E".into(), "89abc".into(), false));
@@ -267,12 +337,12 @@ mod tests {
 
     #[test]
     fn first_demand_precedes_all_payload_bytes_but_the_first() {
-        let outbox = Outbox::new(0);
+        let outbox = Outbox::new(0, ConnectionWaker::default());
         outbox.push_message(Message::OpeningDemand(Default::default()).into_bytes(), false).unwrap();
         outbox.pop_urgent_burst(usize::MAX);
         outbox.push_message(vec![0; 25].into(), true).unwrap();
         outbox.push_message(vec![0; 40].into(), true).unwrap();
-        outbox.push_payload(["FF".into(), "0123456789abcdefgh".into()]);
+        outbox.push_payload("FF".into(), "0123456789abcdefgh".into());
         for (expected, precedes_first_offer) in [("FF0", false), ("", false), ("", true), ("12345678", false)] {
             let burst = outbox.pop_burst(16);
             assert_eq!((burst.payload.concat(), burst.precedes_first_offer), (expected.into(), precedes_first_offer));
@@ -281,7 +351,7 @@ mod tests {
 
     #[test]
     fn unread_control_messages_are_bounded() {
-        let (outbox, record) = (Outbox::new(0), Bytes::from(vec![0; 1 << 20]));
+        let (outbox, record) = (Outbox::new(0, ConnectionWaker::default()), Bytes::from(vec![0; 1 << 20]));
         assert_eq!((0..300).position(|_| outbox.push_message(record.clone(), true).is_err()), Some(256));
     }
 }

@@ -5,12 +5,10 @@
 
 use std::time::{Duration, Instant};
 
-use quinn::ConnectionStats;
+use quinn_proto::ConnectionStats;
 
-use super::profile::{LinkProfile, PACKET_BYTES};
+use super::profile::{LinkProfile, PACKET_BYTES, UTILIZATION};
 
-/// Just below 1, so that the link's queue drains after a burst.
-const UTILIZATION: f64 = 0.999;
 /// The QUIC short header, the AEAD tag and one STREAM frame header.
 const QUIC_OVERHEAD_BYTES: usize = 29;
 /// Left free in each burst for an ACK frame, which would otherwise spill into one more packet.
@@ -18,12 +16,16 @@ const ACK_RESERVE_BYTES: usize = 24;
 /// QUIC pads a handshake datagram to 1,200 bytes.
 const HANDSHAKE_DATAGRAM_BYTES: f64 = 1228.0;
 const MAX_BURST_PACKET_COUNT: f64 = 60.0;
+/// A link on a beam saves up to this much of its contact's rate, and may spend that at the rate of the whole carrier.
+const MAX_CREDIT_MS: u64 = 2000;
 
 pub struct Pacer {
     profile: LinkProfile,
     /// Wire bytes per real second.
     rate: f64,
     token_bytes: f64,
+    /// A second bucket, for [`LinkProfile::get_max_mean_rate`]. It starts empty, so no pass exceeds its volume.
+    credit_bytes: f64,
     /// Written to QUIC and not yet on the wire.
     unsent_bytes: f64,
     written_at: Instant,
@@ -40,6 +42,7 @@ impl Pacer {
             profile,
             rate: profile.send_rate * UTILIZATION,
             token_bytes: -f64::from(queued_datagram_count) * HANDSHAKE_DATAGRAM_BYTES,
+            credit_bytes: 0.0,
             unsent_bytes: 0.0,
             written_at: now,
             updated_at: now,
@@ -52,13 +55,28 @@ impl Pacer {
         self.rate = link_rate * UTILIZATION;
     }
 
+    /// Returns the wire bytes per real second that the link can take during the next `period`.
+    pub fn get_rate(&self, period: Duration) -> f64 {
+        let add_credit = |mean_rate| mean_rate + self.credit_bytes.max(0.0) / period.as_secs_f64();
+        self.rate.min(self.profile.get_max_mean_rate().map_or(f64::INFINITY, add_credit))
+    }
+
     /// Returns the stream bytes to write at once. They fill a whole number of packets.
     pub fn get_burst_bytes(&self) -> usize {
         // Congestion control would take the queue behind a long burst for congestion.
-        let burst_ms = if self.profile.is_planned { 37 } else { 10 };
-        let packet_count = self.rate * self.profile.scale_duration(burst_ms, 5).as_secs_f64() / PACKET_BYTES;
-        let packet_count = packet_count.clamp(1.0, MAX_BURST_PACKET_COUNT) as usize;
-        packet_count * (usize::from(self.stats.path.current_mtu) - QUIC_OVERHEAD_BYTES) - ACK_RESERVE_BYTES
+        let duration = self.profile.scale_duration(if self.profile.is_planned { 37 } else { 10 }, 5);
+        let packet_count = self.get_rate(duration) * duration.as_secs_f64() / PACKET_BYTES;
+        self.count_stream_bytes(packet_count.clamp(1.0, MAX_BURST_PACKET_COUNT) as usize)
+    }
+
+    /// Returns the stream bytes of a burst that fills `packet_count` packets.
+    pub fn count_stream_bytes(&self, packet_count: usize) -> usize {
+        packet_count * self.get_packet_stream_bytes() - ACK_RESERVE_BYTES
+    }
+
+    /// Returns the stream bytes of one full packet.
+    pub fn get_packet_stream_bytes(&self) -> usize {
+        usize::from(self.stats.path.current_mtu) - QUIC_OVERHEAD_BYTES
     }
 
     pub fn get_unsent_bytes(&self) -> f64 {
@@ -75,14 +93,22 @@ impl Pacer {
         let udp_bytes = (stats.udp_tx.bytes - self.stats.udp_tx.bytes) as f64;
         let packet_count = (stats.udp_tx.datagrams - self.stats.udp_tx.datagrams) as f64;
         self.unsent_bytes = (self.unsent_bytes - udp_bytes).max(0.0);
-        self.token_bytes += self.rate * (now - self.updated_at).as_secs_f64();
-        self.token_bytes -= udp_bytes + packet_count * f64::from(self.profile.header_bytes);
+        let wire_bytes = udp_bytes + packet_count * f64::from(self.profile.header_bytes);
+        let elapsed_s = (now - self.updated_at).as_secs_f64();
+        self.token_bytes += self.rate * elapsed_s - wire_bytes;
         // ACKs for a much faster opposite direction can exceed the rate; a bounded debt still lets control through.
         let max_debt_bytes = self.profile.compute_window_bytes(self.rate, Duration::ZERO);
         self.token_bytes = self.token_bytes.clamp(-max_debt_bytes, self.get_bucket_bytes());
         self.updated_at = now;
         self.stats = stats;
-        Duration::from_secs_f64((self.unsent_bytes - self.token_bytes).max(0.0) / self.rate)
+        let mut delay_s = (self.unsent_bytes - self.token_bytes) / self.rate;
+        if let Some(mean_rate) = self.profile.get_max_mean_rate().map(|rate| rate * UTILIZATION) {
+            let max_credit_bytes = mean_rate * self.profile.scale_duration(MAX_CREDIT_MS, 0).as_secs_f64();
+            self.credit_bytes += mean_rate * elapsed_s - wire_bytes;
+            self.credit_bytes = self.credit_bytes.clamp(-max_debt_bytes, max_credit_bytes.max(self.get_bucket_bytes()));
+            delay_s = delay_s.max((self.unsent_bytes - self.credit_bytes) / mean_rate);
+        }
+        Duration::from_secs_f64(delay_s.max(0.0))
     }
 
     /// Returns whether QUIC is not sending what it was given. More data would leave as one flood when it resumes.

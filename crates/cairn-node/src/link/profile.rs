@@ -7,12 +7,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cairn_core::beam::MAX_ACK_INTERVAL_MS;
 use cairn_model::fleet::NodeId;
 use cairn_model::plan::{Contact, MIN_PLAUSIBLE_RATE_BPS, UNPLANNED_RATE_BPS, compute_packets_per_ack};
-use quinn::{AckFrequencyConfig, MtuDiscoveryConfig, TransportConfig, VarInt};
+use quinn_proto::{AckFrequencyConfig, MtuDiscoveryConfig, TransportConfig, VarInt};
 
 use super::congestion::RateController;
 use super::rate::RateLimits;
+use super::socket::get_header_bytes;
 
 /// The largest MTU that a link uses, IP and UDP headers included.
 pub const PACKET_BYTES: f64 = 1500.0;
@@ -21,6 +23,8 @@ const BASE_PACKET_BYTES: u16 = 1280;
 /// Below this many bytes per second of node time, no larger MTU is probed. The probe follows the handshake, and on a link
 /// that is far slower than published, it delays the first payloads by seconds.
 const MIN_MTU_DISCOVERY_RATE: f64 = 8000.0;
+/// Just below 1, so that the link's queue drains after a burst.
+pub const UTILIZATION: f64 = 0.999;
 pub const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 /// Assumed for a pair of nodes that the plan does not mention.
 const UNPLANNED_DELAY_MS: f32 = 15.0;
@@ -50,6 +54,11 @@ const LONG_DIAL_TIMEOUT_MS: u64 = 6600;
 const MAX_KEEP_ALIVE_INTERVAL_MS: u64 = 4000;
 /// From this published loss on, a failed dial was more likely lost than slow.
 const HIGH_LOSS: f32 = 0.1;
+
+/// Returns `node_ms` of a clock with `speed` as real time, but at least `floor_ms`.
+pub fn scale_duration(speed: f64, node_ms: u64, floor_ms: u64) -> Duration {
+    Duration::from_micros(((node_ms as f64 * 1e3 / speed) as u64).max(floor_ms * 1000))
+}
 
 #[derive(Clone, Copy)]
 pub struct DialTiming {
@@ -94,6 +103,15 @@ impl PlanHint {
     }
 }
 
+/// Which end of a link sends on a beam.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum BeamSide {
+    Neither,
+    /// This node is the satellite, and its beam has this many wire bytes per real second.
+    Own(f64),
+    Peer,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct LinkProfile {
     /// Whether a contact of the plan describes the link. If none does, other nodes may share its channel.
@@ -104,6 +122,7 @@ pub struct LinkProfile {
     /// Infinite if the sender is to find the link's rate by itself.
     max_send_rate: f64,
     pub is_half_duplex: bool,
+    pub beam_side: BeamSide,
     loss: f32,
     /// The IP and UDP headers of one packet.
     pub header_bytes: u16,
@@ -134,8 +153,9 @@ impl LinkProfile {
             receive_rate: to_real_rate(receive_bps.unwrap_or(default_bps)),
             max_send_rate: to_real_rate(max_send_bps),
             is_half_duplex,
+            beam_side: BeamSide::Neither,
             loss: contact.map_or(0.0, |contact| contact.loss),
-            header_bytes: if is_ipv4 { 28 } else { 48 },
+            header_bytes: get_header_bytes(is_ipv4),
             propagation_delay: Duration::try_from_secs_f64(f64::from(delay_ms) / 1e3 / speed).unwrap_or_default(),
             speed,
         }
@@ -156,19 +176,49 @@ impl LinkProfile {
         Self { loss: self.loss.max(HIGH_LOSS), ..self }
     }
 
+    pub fn with_beam(self, beam_side: BeamSide) -> Self {
+        Self { beam_side, ..self }
+    }
+
+    pub fn is_on_own_beam(&self) -> bool {
+        matches!(self.beam_side, BeamSide::Own(_))
+    }
+
+    /// A robot can receive the whole carrier, so under a beam its contact's rate limits only the mean. Returns that limit.
+    pub fn get_max_mean_rate(&self) -> Option<f64> {
+        (self.get_max_peak_rate() > self.max_send_rate).then_some(self.max_send_rate)
+    }
+
+    fn get_max_peak_rate(&self) -> f64 {
+        match self.beam_side {
+            BeamSide::Own(beam_rate) if !self.is_half_duplex => self.max_send_rate.max(beam_rate),
+            _ => self.max_send_rate,
+        }
+    }
+
+    /// Returns the longest mean time between the ACKs of a satellite with a beam.
+    pub fn get_max_ack_hold(&self) -> Duration {
+        self.scale_duration(MAX_ACK_INTERVAL_MS as u64, 0)
+    }
+
+    /// Returns the time that windows allow for the peer's [`super::ack_hold::AckHold`].
+    pub fn get_peer_ack_hold(&self) -> Duration {
+        if self.beam_side == BeamSide::Peer { self.get_max_ack_hold() / 2 } else { Duration::ZERO }
+    }
+
     pub fn get_rate_limits(&self) -> RateLimits {
         RateLimits {
             initial_rate: self.send_rate,
             min_rate: MIN_RATE_BPS / 8.0 * self.speed,
-            max_rate: self.max_send_rate,
+            max_rate: self.get_max_peak_rate(),
             random_loss: self.loss.into(),
             min_round_duration: self.scale_duration(250, 50),
         }
     }
 
-    /// Returns `node_ms` of node time as real time, but at least `floor_ms`.
+    /// See [`scale_duration`].
     pub fn scale_duration(&self, node_ms: u64, floor_ms: u64) -> Duration {
-        Duration::from_millis(node_ms).div_f64(self.speed).max(Duration::from_millis(floor_ms))
+        scale_duration(self.speed, node_ms, floor_ms)
     }
 
     /// Returns the air time of a full packet each way.
@@ -233,7 +283,8 @@ impl LinkProfile {
 
     /// Returns the bytes that the peer may send beyond those that this node has read, at `rate`.
     pub fn compute_receive_window_bytes(&self, rate: f64, rtt: Duration) -> f64 {
-        (3.0 * self.compute_window_bytes(rate, rtt)).clamp(256e3, MAX_WINDOW_BYTES)
+        let ack_hold = if self.is_on_own_beam() { self.get_max_ack_hold() } else { Duration::ZERO };
+        (3.0 * self.compute_window_bytes(rate, rtt + ack_hold)).clamp(256e3, MAX_WINDOW_BYTES)
     }
 
     /// Returns the round trips after which an overtaken packet counts as lost.

@@ -4,19 +4,13 @@
 //! within a second. So chunks are taken from quinn as they arrive, and wait here for the gaps before them.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::convert::Infallible;
 use std::io;
-use std::pin::{Pin, pin};
-use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
-use parking_lot::Mutex;
-use quinn::{Connection, RecvStream, VarInt};
-use tokio::io::{AsyncRead, ReadBuf};
+use quinn_proto::{Connection, ReadError, StreamId, VarInt};
 
-use super::congestion::RateController;
 use super::profile::LinkProfile;
 
 /// Bounds the bytes that wait behind a gap. It is 14 s of a 150 Mbit/s link.
@@ -62,12 +56,13 @@ impl Reassembler {
         self.ready.push_back(bytes);
     }
 
-    fn fill_buffer(&mut self, buffer: &mut ReadBuf<'_>) {
-        while buffer.remaining() > 0
+    /// Moves ready bytes to `buffer`, until that has `length` bytes.
+    fn fill_buffer(&mut self, buffer: &mut Vec<u8>, length: usize) {
+        while buffer.len() < length
             && let Some(chunk) = self.ready.front_mut()
         {
-            let byte_count = chunk.len().min(buffer.remaining());
-            buffer.put_slice(&chunk[..byte_count]);
+            let byte_count = chunk.len().min(length - buffer.len());
+            buffer.extend_from_slice(&chunk[..byte_count]);
             chunk.advance(byte_count);
             self.ready_bytes -= byte_count;
             self.ready.pop_front_if(|chunk| chunk.is_empty());
@@ -75,8 +70,10 @@ impl Reassembler {
     }
 }
 
-struct Measurement {
-    started_at: Instant,
+/// The flow control of one connection. The window only grows.
+pub struct ReceiveWindow {
+    profile: LinkProfile,
+    measured_since: Instant,
     period: Duration,
     byte_count: usize,
     /// Bytes per real second: the highest of any period, or the published rate.
@@ -84,126 +81,127 @@ struct Measurement {
     window_bytes: f64,
 }
 
-/// The flow control of one connection. The window only grows.
-pub struct ReceiveWindow {
-    connection: Connection,
-    profile: LinkProfile,
-    measurement: Mutex<Measurement>,
-}
-
 impl ReceiveWindow {
-    pub fn new(connection: Connection, profile: LinkProfile) -> Self {
-        let measurement = Measurement {
-            started_at: Instant::now(),
+    pub fn new(profile: LinkProfile) -> Self {
+        Self {
+            profile,
+            measured_since: Instant::now(),
             period: MIN_MEASUREMENT_PERIOD,
             byte_count: 0,
             peak_rate: profile.receive_rate,
             window_bytes: 0.0,
-        };
-        let window = Self { connection, profile, measurement: Mutex::new(measurement) };
-        window.widen_window(&mut window.measurement.lock(), profile.receive_rate);
-        window
-    }
-
-    /// Sends each probe that the connection's [`RateController`] calls for. quinn has no call that sends a ping, but announces
-    /// a window that has grown by a byte, and the peer acknowledges that.
-    pub async fn send_probes(&self) -> Infallible {
-        let controller = RateController::from_connection(&self.connection);
-        loop {
-            let (is_due, interval) = controller.poll_probe(Instant::now());
-            if is_due {
-                let mut measurement = self.measurement.lock();
-                measurement.window_bytes += 1.0;
-                self.connection.set_receive_window(VarInt::from_u32(measurement.window_bytes as u32));
-            }
-            tokio::time::sleep(interval).await;
         }
     }
 
-    fn record_bytes(&self, byte_count: usize) {
-        let mut measurement = self.measurement.lock();
-        measurement.byte_count += byte_count;
-        let elapsed = measurement.started_at.elapsed();
-        if elapsed >= measurement.period {
-            let rate = std::mem::take(&mut measurement.byte_count) as f64 / elapsed.as_secs_f64();
-            measurement.started_at += elapsed;
-            measurement.peak_rate = measurement.peak_rate.max(rate);
-            self.widen_window(&mut measurement, rate);
-        }
-    }
-
-    fn widen_window(&self, measurement: &mut Measurement, rate: f64) {
-        let rtt = self.connection.rtt();
-        measurement.period = rtt.max(MIN_MEASUREMENT_PERIOD);
-        let window_bytes = self.profile.compute_receive_window_bytes(rate, rtt);
-        if window_bytes > measurement.window_bytes {
-            measurement.window_bytes = window_bytes;
-            self.connection.set_receive_window(VarInt::from_u32(window_bytes as u32));
-        }
-    }
-}
-
-pub struct OrderedStream {
-    stream: RecvStream,
-    window: Arc<ReceiveWindow>,
-    reassembler: Reassembler,
-    /// How the stream ended. It is reported after the bytes that precede it.
-    end: Option<io::Result<()>>,
-}
-
-impl OrderedStream {
-    pub fn new(stream: RecvStream, window: Arc<ReceiveWindow>) -> Self {
-        Self { stream, window, reassembler: Reassembler::default(), end: None }
-    }
-
-    /// Returns the bytes per real second to expect at most.
     pub fn get_peak_rate(&self) -> f64 {
-        self.window.measurement.lock().peak_rate
+        self.peak_rate
     }
 
-    /// Takes the chunks that have arrived, until `needed_bytes` are ready. While there are gaps it takes up to a window,
-    /// so that they do not pile up in quinn. If nothing is ready, `context` is woken by the next chunk.
-    fn take_chunks(&mut self, context: &mut Context<'_>, needed_bytes: usize) {
-        let window_bytes = self.window.measurement.lock().window_bytes as usize;
-        let mut taken_bytes = 0;
-        while self.end.is_none() {
-            let Reassembler { ready_bytes, waiting, .. } = &self.reassembler;
-            if *ready_bytes >= if waiting.is_empty() { needed_bytes } else { window_bytes } {
-                break;
-            }
-            let waker = if *ready_bytes == 0 { context.waker() } else { Waker::noop() };
-            let read = pin!(self.stream.read_chunk(usize::MAX, false));
-            self.end = match read.poll(&mut Context::from_waker(waker)) {
-                Poll::Pending => break,
-                Poll::Ready(Ok(Some(chunk))) => {
-                    taken_bytes += chunk.bytes.len();
-                    self.reassembler.insert_chunk(chunk.offset, chunk.bytes).err().map(Err)
-                }
-                Poll::Ready(Ok(None)) => Some(Ok(())),
-                Poll::Ready(Err(error)) => Some(Err(error.into())),
-            };
+    fn record_bytes(&mut self, quic: &mut Connection, byte_count: usize, now: Instant) {
+        self.byte_count += byte_count;
+        let elapsed = now.saturating_duration_since(self.measured_since);
+        if elapsed >= self.period {
+            let rate = std::mem::take(&mut self.byte_count) as f64 / elapsed.as_secs_f64();
+            self.measured_since = now;
+            self.peak_rate = self.peak_rate.max(rate);
+            self.widen_window(quic, rate);
         }
-        if taken_bytes > 0 {
-            self.window.record_bytes(taken_bytes);
+    }
+
+    pub fn widen_window(&mut self, quic: &mut Connection, rate: f64) {
+        self.period = quic.rtt().max(MIN_MEASUREMENT_PERIOD);
+        let window_bytes = self.profile.compute_receive_window_bytes(rate.max(self.profile.receive_rate), quic.rtt());
+        if window_bytes > self.window_bytes {
+            self.window_bytes = window_bytes;
+            quic.set_receive_window(VarInt::from_u32(window_bytes as u32));
         }
     }
 }
 
-impl AsyncRead for OrderedStream {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        self.take_chunks(context, buffer.remaining());
-        if self.reassembler.ready_bytes > 0 || buffer.remaining() == 0 {
-            self.reassembler.fill_buffer(buffer);
-            return Poll::Ready(Ok(()));
+/// One of the peer's streams, and the read that is in progress on it.
+pub struct InputStream {
+    id: StreamId,
+    reassembler: Reassembler,
+    /// The read ends when this has `read_length` bytes. Each packet is copied here as it arrives, and then freed.
+    buffer: Vec<u8>,
+    read_length: usize,
+    reader: Option<Waker>,
+    /// How the stream ended. It is reported after the bytes that precede it.
+    end: Option<io::Error>,
+}
+
+impl InputStream {
+    pub fn new(id: StreamId) -> Self {
+        Self { id, reassembler: Reassembler::default(), buffer: Vec::new(), read_length: 0, reader: None, end: None }
+    }
+
+    /// `length` must be at least that of an unfinished read.
+    pub fn start_read(&mut self, length: usize) {
+        self.buffer.reserve_exact(length - self.buffer.len());
+        self.read_length = length;
+    }
+
+    /// Takes the chunks that the read needs. While there are gaps it takes up to a window, so that they do not pile up in
+    /// quinn. Returns whether QUIC has a new window to announce.
+    pub fn take_chunks(&mut self, quic: &mut Connection, window: &mut ReceiveWindow, now: Instant) -> bool {
+        self.reassembler.fill_buffer(&mut self.buffer, self.read_length);
+        if !self.needs_chunk(window) {
+            return false;
         }
-        match &mut self.end {
-            Some(end) => Poll::Ready(std::mem::replace(end, Ok(()))),
-            None => Poll::Pending,
+        let (mut stream, mut taken_bytes) = (quic.recv_stream(self.id), 0);
+        let mut chunks = match stream.read(false) {
+            Ok(chunks) => chunks,
+            Err(error) => {
+                self.end = Some(io::Error::other(error));
+                return false;
+            }
+        };
+        while self.needs_chunk(window) {
+            self.end = match chunks.next(usize::MAX) {
+                Err(ReadError::Blocked) => break,
+                Ok(Some(chunk)) => {
+                    taken_bytes += chunk.bytes.len();
+                    self.reassembler.insert_chunk(chunk.offset, chunk.bytes).err()
+                }
+                Ok(None) => Some(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer has ended a stream")),
+                Err(error) => Some(io::Error::other(error)),
+            };
+            self.reassembler.fill_buffer(&mut self.buffer, self.read_length);
         }
+        let has_new_window = chunks.finalize().should_transmit();
+        window.record_bytes(quic, taken_bytes, now);
+        has_new_window
+    }
+
+    fn needs_chunk(&self, window: &ReceiveWindow) -> bool {
+        let Reassembler { ready_bytes, waiting, .. } = &self.reassembler;
+        let drains_gaps = !waiting.is_empty() && *ready_bytes < window.window_bytes as usize;
+        self.end.is_none() && (self.buffer.len() < self.read_length || drains_gaps)
+    }
+
+    pub fn is_read_finished(&self) -> bool {
+        self.buffer.len() == self.read_length || self.end.is_some()
+    }
+
+    /// If the read is unfinished, [`Self::wake_reader`] wakes `context`.
+    pub fn poll_read(&mut self, context: &Context<'_>) -> Poll<io::Result<()>> {
+        if self.buffer.len() == self.read_length {
+            Poll::Ready(Ok(()))
+        } else if let Some(error) = &self.end {
+            Poll::Ready(Err(io::Error::new(error.kind(), error.to_string())))
+        } else {
+            self.reader = Some(context.waker().clone());
+            Poll::Pending
+        }
+    }
+
+    pub fn wake_reader(&mut self) {
+        self.reader.take().into_iter().for_each(Waker::wake);
+    }
+
+    pub fn finish_read(&mut self) -> Vec<u8> {
+        self.read_length = 0;
+        std::mem::take(&mut self.buffer)
     }
 }
 
@@ -220,13 +218,12 @@ mod tests {
         let mut offsets: Vec<_> = (0..expected.len()).step_by(10).collect();
         offsets.shuffle(&mut rand::rngs::StdRng::seed_from_u64(1));
         let mut reassembler = Reassembler::default();
-        let mut actual = vec![0; expected.len()];
-        let mut buffer = ReadBuf::new(&mut actual);
+        let mut buffer = Vec::new();
         for offset in offsets {
             reassembler.insert_chunk(offset as u64, expected.slice(offset..offset + 10)).unwrap();
-            reassembler.fill_buffer(&mut buffer);
+            reassembler.fill_buffer(&mut buffer, expected.len());
         }
-        assert_eq!(buffer.filled(), expected);
+        assert_eq!(buffer, expected);
         assert_eq!([reassembler.ready_bytes, reassembler.waiting_bytes], [0, 0]);
     }
 

@@ -13,12 +13,11 @@ use cairn_model::frame::{FRAME_PREFIX_BYTES, Frame};
 use cairn_model::item::CHUNK_BYTES;
 use cairn_model::message::{MAX_MESSAGE_BYTES, Message};
 use cairn_store::{ReceptionWriter, StoreError, StoredPayload};
-use tokio::io::{AsyncRead, AsyncReadExt};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
+use super::connection::{Connection, Stream};
 use super::outbox::{FRAGMENT_FLAG, LAST_FRAGMENT_FLAG};
-use super::profile::{LinkProfile, TIMER_RESOLUTION};
-use super::reassembly::{OrderedStream, ReceiveWindow};
+use super::profile::scale_duration;
 use super::{CHUNK_FOLLOWS, Link, TRANSFER_ABORTED};
 use crate::driver::{Deferral, Driver};
 use crate::emulation::get_real_time_us;
@@ -36,6 +35,11 @@ const PREVIOUS_RECEPTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// Once a write has blocked for this long, payloads are read and dropped until it returns. Unread ones would fill the
 /// connection's window, which control messages need too.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A busy store commits incoming transfers this often. The sender's margin at the end of a pass covers the delay.
+const COMMIT_INTERVAL_MS: u64 = 50;
+/// The finished transfers of all links that may wait for the store's thread or the driver. A group of this size commits
+/// within a second, so the limit slows no link that the disk could have followed.
+pub const MAX_QUEUED_WRITE_COUNT: usize = 2048;
 
 /// Returns when the connection has closed. A protocol error closes it.
 pub async fn receive_streams(link: &Arc<Link>, handle: &NodeHandle) {
@@ -47,46 +51,40 @@ pub async fn receive_streams(link: &Arc<Link>, handle: &NodeHandle) {
     };
     // An offer that overtook the verified prefix of an interrupted transfer would be granted those chunks again.
     let _ = tokio::time::timeout(PREVIOUS_RECEPTION_TIMEOUT, link.receptions.closed()).await;
-    let window = Arc::new(ReceiveWindow::new(link.connection.clone(), link.get_profile()));
-    let receive = async {
-        let Ok(control) = link.connection.accept_uni().await else { return };
-        let control = OrderedStream::new(control, window.clone());
-        tokio::join!(async { close_link(receive_messages(link, handle, control).await) }, async {
-            close_link(receive_payloads(link, handle, window.clone()).await);
-        });
-    };
-    tokio::select! {
-        () = receive => {}
-        never = window.send_probes() => match never {},
-    }
+    link.connection.restart_window(link.get_profile());
+    tokio::join!(async { close_link(receive_messages(link, handle).await) }, async {
+        close_link(receive_payloads(link, handle).await);
+    });
 }
 
 /// Returns the next whole message of a control stream, and whether it came in fragments. `bulk_buffer` keeps the fragments
 /// that an urgent message has interrupted.
-pub async fn read_message(stream: &mut (impl AsyncRead + Unpin), bulk_buffer: &mut Vec<u8>) -> Result<(Bytes, bool)> {
-    let mut urgent_buffer = Vec::new();
+pub async fn read_message(connection: &Connection, bulk_buffer: &mut Vec<u8>) -> Result<(Bytes, bool)> {
     loop {
-        let prefix = stream.read_u32().await?;
+        let prefix = u32::from_be_bytes(connection.read_array(Stream::Control).await?);
         let flags = prefix & (FRAGMENT_FLAG | LAST_FRAGMENT_FLAG);
-        let buffer = if flags == 0 { &mut urgent_buffer } else { &mut *bulk_buffer };
-        let (start, length) = (buffer.len(), buffer.len() + (prefix - flags) as usize);
+        let frame_bytes = (prefix - flags) as usize;
+        let length = frame_bytes + if flags == 0 { 0 } else { bulk_buffer.len() };
         ensure!(length <= MAX_MESSAGE_BYTES, "message length {length} exceeds the limit of {MAX_MESSAGE_BYTES} bytes");
-        buffer.resize(length, 0);
-        stream.read_exact(&mut buffer[start..]).await?;
+        let content = connection.read_bytes(Stream::Control, frame_bytes).await?;
+        if flags == 0 {
+            return Ok((content.into(), false));
+        }
+        bulk_buffer.extend(content);
         if flags != FRAGMENT_FLAG {
             // A record keeps the allocation of its message.
-            return Ok((std::mem::take(buffer).into_boxed_slice().into(), flags != 0));
+            return Ok((std::mem::take(bulk_buffer).into_boxed_slice().into(), true));
         }
     }
 }
 
 /// Submits the control messages to the driver.
-async fn receive_messages(link: &Arc<Link>, handle: &NodeHandle, mut stream: OrderedStream) -> Result<Infallible> {
+async fn receive_messages(link: &Arc<Link>, handle: &NodeHandle) -> Result<Infallible> {
     let is_robot = handle.get_snapshot().fleet.get_role(link.peer) == Some(Role::Robot);
     let queue_limit = Arc::new(Semaphore::new(MAX_MESSAGE_BYTES));
     let mut bulk_buffer = Vec::new();
     loop {
-        let (link, (bytes, is_bulk)) = (link.clone(), read_message(&mut stream, &mut bulk_buffer).await?);
+        let (link, (bytes, is_bulk)) = (link.clone(), read_message(&link.connection, &mut bulk_buffer).await?);
         let permit = queue_limit.clone().acquire_many_owned(bytes.len().max(MIN_MESSAGE_COST_BYTES) as u32).await?;
         let deferral = match is_bulk {
             false => Message::is_opening_demand(&bytes).then_some(Deferral::OpeningDemand),
@@ -105,33 +103,29 @@ async fn receive_messages(link: &Arc<Link>, handle: &NodeHandle, mut stream: Ord
     }
 }
 
-async fn receive_payloads(link: &Link, handle: &NodeHandle, window: Arc<ReceiveWindow>) -> Result<Infallible> {
-    let mut stream = OrderedStream::new(link.connection.accept_uni().await?, window);
-    let writes = StoreWrites::default();
+async fn receive_payloads(link: &Link, handle: &NodeHandle) -> Result<Infallible> {
+    let (connection, mut writes) = (&link.connection, StoreWrites::default());
     let mut first_payload = Some(NodeEvent::FirstPayloadReceived { peer: link.peer });
     loop {
-        let mut prefix = [0; FRAME_PREFIX_BYTES];
-        stream.read_exact(&mut prefix).await?;
-        let mut body = vec![0; Frame::get_body_bytes(prefix)?];
-        stream.read_exact(&mut body).await?;
-        let frame = Frame::decode(&body)?;
-        let first_byte = stream.read_u8().await?;
+        let body_bytes = Frame::get_body_bytes(connection.read_array::<FRAME_PREFIX_BYTES>(Stream::Payload).await?)?;
+        let frame = Frame::decode(&connection.read_bytes(Stream::Payload, body_bytes).await?)?;
+        connection.wait_for_bytes(Stream::Payload, 1).await?;
         handle.reporter.log_events(first_payload.take());
 
-        let mut reception = Reception::new(handle.clone(), link, frame, first_byte);
+        let mut reception = Reception::new(handle.clone(), link, frame);
         loop {
-            let has_more = reception.read_block(&mut stream, link).await;
+            let has_more = reception.read_block(link).await;
             if writes.is_stalled() {
                 reception.writer = Some(Err(create_stall_error()));
             }
             if !matches!(has_more, Ok(true)) {
-                writes.run_operation(handle, || reception.finish()).await?;
+                let permit = writes.reserve_queue_entry(&link.write_queue).await;
+                writes.run_operation(handle, || reception.finish(permit)).await?;
                 has_more?;
                 break;
             }
             let written = writes.run_operation(handle, reception.prepare_write()).await?;
-            let (writer, block) = written.unwrap_or_else(|| (Err(create_stall_error()), Vec::new()));
-            (reception.writer, reception.block) = (Some(writer), block);
+            reception.writer = Some(written.unwrap_or_else(|| Err(create_stall_error())));
         }
     }
 }
@@ -140,13 +134,31 @@ fn create_stall_error() -> StoreError {
     io::Error::new(io::ErrorKind::TimedOut, format!("a write has blocked for over {WRITE_TIMEOUT:?}")).into()
 }
 
-/// Runs one link's operations on the store. Each holds a clone of the pointer until it returns.
+/// Runs one link's operations on the store.
 #[derive(Default)]
-struct StoreWrites(Arc<()>);
+struct StoreWrites {
+    /// Each operation holds a clone until it returns.
+    running: Arc<()>,
+    /// Whether the last call of [`Self::reserve_queue_entry`] has failed.
+    is_queue_stalled: bool,
+}
 
 impl StoreWrites {
     fn is_stalled(&self) -> bool {
-        Arc::strong_count(&self.0) > 1
+        Arc::strong_count(&self.running) > 1
+    }
+
+    /// Returns `None` once `queue` has been full for [`WRITE_TIMEOUT`], and from then on at once until it has room.
+    async fn reserve_queue_entry(&mut self, queue: &Arc<Semaphore>) -> Option<OwnedSemaphorePermit> {
+        let permit = match queue.clone().try_acquire_owned() {
+            Ok(permit) => Some(permit),
+            Err(_) if self.is_queue_stalled => None,
+            Err(_) => {
+                tokio::time::timeout(WRITE_TIMEOUT, queue.clone().acquire_owned()).await.ok().and_then(Result::ok)
+            }
+        };
+        self.is_queue_stalled = permit.is_none();
+        permit
     }
 
     /// Returns `None` after [`WRITE_TIMEOUT`], and leaves `operation` running.
@@ -155,7 +167,7 @@ impl StoreWrites {
         handle: &NodeHandle,
         operation: impl FnOnce() -> T + Send + 'static,
     ) -> Result<Option<T>> {
-        let running = self.0.clone();
+        let running = self.running.clone();
         let run = handle.run_on_store(move |_| {
             let _running = running;
             operation()
@@ -171,7 +183,8 @@ struct Reception {
     frame: Frame,
     /// `None` before the first block.
     writer: Option<Result<ReceptionWriter, StoreError>>,
-    block: Vec<u8>,
+    /// The chunks that have been read and not written.
+    block: Vec<Vec<u8>>,
     received_bytes: usize,
     first_byte_real_us: i64,
     last_byte_real_us: i64,
@@ -180,16 +193,16 @@ struct Reception {
 }
 
 impl Reception {
-    fn new(handle: NodeHandle, link: &Link, frame: Frame, first_byte: u8) -> Self {
-        let (block, first_byte_real_us) = (vec![first_byte], get_real_time_us());
+    fn new(handle: NodeHandle, link: &Link, frame: Frame) -> Self {
+        let first_byte_real_us = get_real_time_us();
         let (peer, subscription, last_byte_real_us) = (link.peer, link.receptions.subscribe(), first_byte_real_us);
         Self {
             handle,
             peer,
             frame,
             writer: None,
-            block,
-            received_bytes: 1,
+            block: Vec::new(),
+            received_bytes: 0,
             first_byte_real_us,
             last_byte_real_us,
             subscription,
@@ -197,7 +210,7 @@ impl Reception {
     }
 
     /// As [`Self::read_chunks`], but frees the transfer's space as soon as it is discarded, even on a stalled link.
-    async fn read_block(&mut self, stream: &mut OrderedStream, link: &Link) -> Result<bool> {
+    async fn read_block(&mut self, link: &Link) -> Result<bool> {
         let (mut writer, alias) = (self.writer.take(), self.frame.envelope.alias());
         let drop_writer_if_discarded = async {
             link.wait_until_discarded(alias).await;
@@ -205,68 +218,61 @@ impl Reception {
             tokio::task::spawn_blocking(|| drop(open_writer));
             std::future::pending().await
         };
-        let profile = link.get_profile();
         let has_more = tokio::select! {
             biased;
             never = drop_writer_if_discarded => never,
-            has_more = self.read_chunks(stream, &profile) => has_more,
+            has_more = self.read_chunks(&link.connection) => has_more,
         };
         self.writer = writer;
         has_more
     }
 
     /// Reads whole chunks until the block is full. Returns whether the transfer continues after them.
-    async fn read_chunks(&mut self, stream: &mut OrderedStream, profile: &LinkProfile) -> Result<bool> {
-        let receive_rate = stream.get_peak_rate();
-        let block_bytes = ((receive_rate * BLOCK_DURATION_S) as usize).clamp(1, MAX_BLOCK_BYTES);
-        let (chunk_bytes, range_bytes) = (CHUNK_BYTES as usize, self.frame.range.len());
-        self.block.reserve_exact(block_bytes.next_multiple_of(chunk_bytes).min(range_bytes) - self.block.len());
+    async fn read_chunks(&mut self, connection: &Connection) -> Result<bool> {
+        let block_bytes = ((connection.get_peak_receive_rate() * BLOCK_DURATION_S) as usize).clamp(1, MAX_BLOCK_BYTES);
+        let (block_end, range_bytes) = (self.received_bytes + block_bytes, self.frame.range.len());
         while self.received_bytes < range_bytes {
-            if self.received_bytes.is_multiple_of(chunk_bytes) {
-                if self.block.len() >= block_bytes {
-                    return Ok(true);
-                }
-                match stream.read_u8().await? {
-                    CHUNK_FOLLOWS => {}
-                    TRANSFER_ABORTED => break,
-                    marker => bail!("chunk marker {marker} is neither {TRANSFER_ABORTED} nor {CHUNK_FOLLOWS}"),
+            if self.received_bytes >= block_end {
+                return Ok(true);
+            }
+            if self.received_bytes > 0 {
+                match connection.read_array(Stream::Payload).await? {
+                    [CHUNK_FOLLOWS] => {}
+                    [TRANSFER_ABORTED] => break,
+                    [marker] => bail!("chunk marker {marker} is neither {TRANSFER_ABORTED} nor {CHUNK_FOLLOWS}"),
                 }
             }
-            let chunk_end = (self.received_bytes + 1).next_multiple_of(chunk_bytes).min(range_bytes);
-            while self.received_bytes < chunk_end {
-                let mut rest = (&mut *stream).take((chunk_end - self.received_bytes) as u64);
-                let read_bytes = rest.read_buf(&mut self.block).await?;
-                ensure!(read_bytes > 0, "the payload stream ended inside a chunk");
-                self.received_bytes += read_bytes;
-                // Sleeping while the rest of the chunk is on the air saves a wake-up per packet.
-                let air_time = Duration::from_secs_f64((chunk_end - self.received_bytes) as f64 / receive_rate);
-                if air_time > 2 * TIMER_RESOLUTION {
-                    tokio::time::sleep((air_time - TIMER_RESOLUTION).min(profile.scale_duration(130, 20))).await;
-                }
-            }
+            let chunk_bytes = (range_bytes - self.received_bytes).min(CHUNK_BYTES as usize);
+            self.block.push(connection.read_bytes(Stream::Payload, chunk_bytes).await?);
+            self.received_bytes += chunk_bytes;
             self.last_byte_real_us = get_real_time_us();
         }
         Ok(false)
     }
 
-    /// Moves the writer and the block into an operation that writes the block, and returns both.
-    fn prepare_write(&mut self) -> impl FnOnce() -> (Result<ReceptionWriter, StoreError>, Vec<u8>) + use<> {
+    /// Moves the writer and the block into an operation that writes the block, and returns the writer.
+    fn prepare_write(&mut self) -> impl FnOnce() -> Result<ReceptionWriter, StoreError> + use<> {
         let writer = self.writer.take().ok_or_else(|| (self.handle.clone(), self.frame.clone()));
-        let mut block = std::mem::take(&mut self.block);
+        let block = std::mem::take(&mut self.block);
         move || {
-            let mut writer = writer.unwrap_or_else(|(handle, frame)| handle.begin_reception(frame));
+            let mut writer = writer.unwrap_or_else(|(handle, frame)| {
+                let mut writer = handle.begin_reception(frame)?;
+                writer.set_commit_interval(scale_duration(handle.reporter.clock.speed(), COMMIT_INTERVAL_MS, 0));
+                Ok(writer)
+            })?;
             // After an error the writer ignores further bytes, and `finish` reports it.
-            if let Ok(writer) = &mut writer {
-                let _ = writer.write_bytes(&block);
-            }
-            block.clear();
-            (writer, block)
+            let _ = block.iter().try_for_each(|chunk| writer.write_bytes(chunk));
+            Ok(writer)
         }
     }
 
-    /// Writes the last block, and reports the result when it is durable.
-    fn finish(mut self) {
-        let (writer, alias) = (self.prepare_write()().0, self.frame.envelope.alias());
+    /// Writes the last block, and reports the result when it is durable. Without a `permit` of the queue of writes, it drops
+    /// the transfer.
+    fn finish(mut self, permit: Option<OwnedSemaphorePermit>) {
+        if permit.is_none() {
+            self.writer = Some(Err(create_stall_error()));
+        }
+        let (writer, alias) = (self.prepare_write()(), self.frame.envelope.alias());
         let Self {
             handle: NodeHandle { reporter, .. }, peer, first_byte_real_us, last_byte_real_us, subscription, ..
         } = self;
@@ -301,6 +307,7 @@ impl Reception {
                 reporter.report_event(Event::StoreFailed { alias, sender: Some(peer) });
             }
             drop(subscription);
+            reporter.submit_command(|_| drop(permit));
         };
         match writer {
             Ok(writer) => writer.finish(report_result),

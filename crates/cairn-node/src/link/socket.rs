@@ -3,15 +3,18 @@
 use std::collections::HashMap;
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
-use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
+use bytes::BytesMut;
 use parking_lot::Mutex;
-use quinn::udp::{RecvMeta, Transmit};
-use quinn::{AsyncUdpSocket, ConnectionId, Runtime, TokioRuntime, UdpPoller};
-use quinn_proto::{DEFAULT_SUPPORTED_VERSIONS, FixedLengthConnectionIdParser, PartialDecode, ProtectedHeader};
+use quinn_proto::{
+    ConnectionId, DEFAULT_SUPPORTED_VERSIONS, FixedLengthConnectionIdParser, PartialDecode, ProtectedHeader,
+};
+use quinn_udp::{BATCH_SIZE, EcnCodepoint, RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, SockRef, Socket, Type};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
@@ -20,6 +23,8 @@ use super::dial_log::DialLog;
 
 /// The kernel grants at most `net.core.rmem_max` and `wmem_max`, and uses the memory only while packets wait.
 const BUFFER_BYTES: usize = 16 << 20;
+/// The most that receive offload joins, or that segmentation offload takes.
+pub const MAX_MESSAGE_BYTES: usize = 65_535;
 /// Set in the first byte of every QUIC packet of a handshake, and of no later one.
 const LONG_HEADER_BIT: u8 = 0x80;
 /// Dials that are never answered leave entries behind.
@@ -54,30 +59,135 @@ pub fn bind_wildcard(is_ipv6: bool, port: u16) -> io::Result<UdpSocket> {
     Ok(socket.into())
 }
 
-#[derive(Debug)]
-pub struct BeaconSocket {
-    inner: Arc<dyn AsyncUdpSocket>,
+/// The socket of one address family.
+pub struct LinkSocket {
+    socket: Arc<UdpSocket>,
+    state: UdpSocketState,
+    /// `None` while the packet loop polls the socket, because the runtime would wake for each datagram.
+    readiness: Option<AsyncFd<Arc<UdpSocket>>>,
+    /// What the kernel's full buffer has refused. Nothing else is sent before it.
+    refused: Option<(quinn_proto::Transmit, Vec<u8>)>,
     beacons: mpsc::Sender<ReceivedBeacon>,
     /// By destination: whether the first datagram has been sent.
-    duplicated_handshakes: Mutex<HashMap<SocketAddr, bool>>,
-    pub dials: Mutex<DialLog>,
+    duplicated_handshakes: HashMap<SocketAddr, bool>,
+    pub dials: Arc<Mutex<DialLog>>,
 }
 
-impl BeaconSocket {
+impl LinkSocket {
     /// The beacons that `socket` receives go to `beacons`.
-    pub fn new(socket: UdpSocket, beacons: mpsc::Sender<ReceivedBeacon>) -> io::Result<Arc<Self>> {
+    pub fn new(socket: UdpSocket, beacons: mpsc::Sender<ReceivedBeacon>) -> io::Result<Self> {
         let options = SockRef::from(&socket);
         options.set_recv_buffer_size(BUFFER_BYTES)?;
         options.set_send_buffer_size(BUFFER_BYTES)?;
-        let inner = TokioRuntime.wrap_udp_socket(socket)?;
-        Ok(Arc::new(Self { inner, beacons, duplicated_handshakes: Mutex::default(), dials: Mutex::default() }))
+        Ok(Self {
+            state: UdpSocketState::new((&socket).into())?,
+            socket: Arc::new(socket),
+            readiness: None,
+            refused: None,
+            beacons,
+            duplicated_handshakes: HashMap::new(),
+            dials: Arc::default(),
+        })
+    }
+
+    pub fn may_fragment(&self) -> bool {
+        self.state.may_fragment()
+    }
+
+    pub fn get_max_segment_count(&self) -> usize {
+        self.state.max_gso_segments()
+    }
+
+    /// Is ready once for each arrival, so the caller must then read until the socket is empty.
+    pub fn poll_arrival(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let readiness = match &mut self.readiness {
+            Some(readiness) => readiness,
+            none => {
+                // SAFETY: the clone keeps the socket's one descriptor open.
+                let registration = unsafe { AsyncFd::register_with_interest(self.socket.clone(), Interest::READABLE) };
+                none.insert(registration?)
+            }
+        };
+        readiness.poll_read_ready(context).map_ok(|mut guard| guard.clear_ready())
+    }
+
+    /// Lasts until the next [`Self::poll_arrival`].
+    pub fn ignore_arrivals(&mut self) {
+        self.readiness = None;
+    }
+
+    /// Passes each QUIC datagram of one system call to `handle_datagram`. Returns whether more may wait. `buffer` has
+    /// [`MAX_MESSAGE_BYTES`] for each message of a batch.
+    pub fn receive_batch(&self, buffer: &mut [u8], mut handle_datagram: impl FnMut(&RecvMeta, BytesMut)) -> bool {
+        let mut slices = buffer.chunks_mut(MAX_MESSAGE_BYTES).map(IoSliceMut::new);
+        let mut messages: [_; BATCH_SIZE] = std::array::from_fn(|_| slices.next().expect("BATCH_SIZE messages"));
+        let mut metadata = [RecvMeta::default(); BATCH_SIZE];
+        let message_count = match self.state.recv((&self.socket).into(), &mut messages, &mut metadata) {
+            Ok(message_count) => message_count,
+            Err(error) => {
+                if error.kind() != io::ErrorKind::WouldBlock {
+                    tracing::debug!(%error, "cannot receive a datagram");
+                }
+                0
+            }
+        };
+        for (message, meta) in messages.iter().zip(&metadata[..message_count]) {
+            // Receive offload may have joined several datagrams.
+            for datagram in message[..meta.len].chunks(meta.stride.max(1)) {
+                if let Some(beacon) = Beacon::decode(datagram) {
+                    let _ = self.beacons.try_send(ReceivedBeacon { beacon, source: meta.addr, local_ip: meta.dst_ip });
+                    continue;
+                }
+                if let Some((destination_id, _)) = decode_connection_ids(datagram) {
+                    self.dials.lock().record_reception(destination_id, datagram.len(), Instant::now());
+                }
+                handle_datagram(meta, datagram.into());
+            }
+        }
+        message_count == BATCH_SIZE
+    }
+
+    /// Returns whether the kernel's buffer is full, so that the caller must not send.
+    pub fn is_blocked(&self) -> bool {
+        self.refused.is_some()
+    }
+
+    pub fn retry_refused_transmit(&mut self) {
+        if let Some((transmit, contents)) = self.refused.take() {
+            self.send_transmit(transmit, &contents);
+        }
+    }
+
+    /// Sends the start of `buffer` that `transmit` describes, and returns its wire bytes with those of any copy.
+    /// A datagram that the kernel rejects, such as an MTU probe, counts as lost.
+    pub fn send_transmit(&mut self, transmit: quinn_proto::Transmit, buffer: &[u8]) -> usize {
+        let quinn_proto::Transmit { destination, ecn, size, segment_size, src_ip } = transmit;
+        let (ecn, contents) = (ecn.and_then(|ecn| EcnCodepoint::from_bits(ecn as u8)), &buffer[..size]);
+        let datagrams = Transmit { destination, ecn, contents, segment_size, src_ip };
+        if self.is_silenced(&datagrams) {
+            return 0;
+        }
+        let wire_bytes = count_wire_bytes(&datagrams);
+        match self.state.try_send((&self.socket).into(), &datagrams) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                self.refused.get_or_insert_with(|| (transmit, contents.into()));
+            }
+            Err(error) => tracing::debug!(%error, %destination, "cannot send a datagram"),
+            Ok(()) if self.needs_duplicate(&datagrams) => {
+                // A copy that cannot be sent counts as lost.
+                let _ = self.state.try_send((&self.socket).into(), &datagrams);
+                return 2 * wire_bytes;
+            }
+            Ok(()) => {}
+        }
+        wire_bytes
     }
 
     /// Sends each flight of the next handshake with `destination` twice. Nothing else can arrive before them, and quinn
     /// repeats a lost one only after several round trips. The caller limits how often a forged dial can draw these
     /// bytes.
-    pub fn duplicate_handshake(&self, destination: SocketAddr) {
-        let mut handshakes = self.duplicated_handshakes.lock();
+    pub fn duplicate_handshake(&mut self, destination: SocketAddr) {
+        let handshakes = &mut self.duplicated_handshakes;
         if handshakes.len() >= MAX_DUPLICATED_HANDSHAKE_COUNT {
             handshakes.clear();
         }
@@ -92,11 +202,11 @@ impl BeaconSocket {
     }
 
     /// Selects the first datagram of a handshake, and the one that ends this side's part. Retransmissions come in pairs.
-    fn needs_duplicate(&self, transmit: &Transmit) -> bool {
+    fn needs_duplicate(&mut self, transmit: &Transmit) -> bool {
         if !is_handshake(transmit) {
             return false;
         }
-        let mut handshakes = self.duplicated_handshakes.lock();
+        let handshakes = &mut self.duplicated_handshakes;
         let Some(has_started) = handshakes.get_mut(&transmit.destination) else { return false };
         if is_coalesced(transmit) {
             return handshakes.remove(&transmit.destination).is_some();
@@ -104,11 +214,24 @@ impl BeaconSocket {
         !std::mem::replace(has_started, true)
     }
 
-    /// Sends from `local_ip`, if that can be a source address. A beacon that cannot be sent counts as lost.
-    pub fn send_beacon(&self, beacon: Beacon, destination: SocketAddr, local_ip: Option<IpAddr>) {
+    /// Sends from `local_ip`, if that can be a source address, and returns the wire bytes. A beacon that cannot be sent
+    /// counts as lost.
+    pub fn send_beacon(&self, beacon: Beacon, destination: SocketAddr, local_ip: Option<IpAddr>) -> usize {
         let (contents, src_ip) = (&beacon.encode(), local_ip.filter(|ip| is_unicast(*ip)));
-        let _ = self.inner.try_send(&Transmit { destination, ecn: None, contents, segment_size: None, src_ip });
+        let transmit = Transmit { destination, ecn: None, contents, segment_size: None, src_ip };
+        let _ = self.state.try_send((&self.socket).into(), &transmit);
+        count_wire_bytes(&transmit)
     }
+}
+
+/// Returns the size of the IP and UDP headers of one packet.
+pub fn get_header_bytes(is_ipv4: bool) -> u16 {
+    if is_ipv4 { 28 } else { 48 }
+}
+
+fn count_wire_bytes(Transmit { contents, segment_size, destination, .. }: &Transmit) -> usize {
+    let datagram_count = segment_size.map_or(1, |segment_size| contents.len().div_ceil(segment_size));
+    contents.len() + datagram_count * usize::from(get_header_bytes(destination.is_ipv4()))
 }
 
 fn is_unicast(ip: IpAddr) -> bool {
@@ -140,77 +263,23 @@ fn is_coalesced(transmit: &Transmit) -> bool {
     PartialDecode::new(datagram.into(), &parser, DEFAULT_SUPPORTED_VERSIONS, true).is_ok_and(|(_, rest)| rest.is_some())
 }
 
-impl AsyncUdpSocket for BeaconSocket {
-    fn poll_recv(
-        &self,
-        context: &mut Context,
-        buffers: &mut [IoSliceMut<'_>],
-        metadata: &mut [RecvMeta],
-    ) -> Poll<io::Result<usize>> {
-        let count = ready!(self.inner.poll_recv(context, buffers, metadata))?;
-        for (buffer, meta) in buffers.iter().zip(&metadata[..count]) {
-            // Receive offload may have joined several datagrams.
-            for datagram in buffer[..meta.len].chunks(meta.stride.max(1)) {
-                if let Some(beacon) = Beacon::decode(datagram) {
-                    let _ = self.beacons.try_send(ReceivedBeacon { beacon, source: meta.addr, local_ip: meta.dst_ip });
-                } else if let Some((destination_id, _)) = decode_connection_ids(datagram) {
-                    self.dials.lock().record_reception(destination_id, datagram.len(), Instant::now());
-                }
-            }
-        }
-        Poll::Ready(Ok(count))
-    }
-
-    fn create_io_poller(self: Arc<Self>) -> Pin<Box<dyn UdpPoller>> {
-        self.inner.clone().create_io_poller()
-    }
-
-    fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
-        if self.is_silenced(transmit) {
-            return Ok(());
-        }
-        self.inner.try_send(transmit)?;
-        if self.needs_duplicate(transmit) {
-            // A copy that cannot be sent counts as lost.
-            let _ = self.inner.try_send(transmit);
-        }
-        Ok(())
-    }
-
-    fn local_addr(&self) -> io::Result<SocketAddr> {
-        self.inner.local_addr()
-    }
-
-    fn max_transmit_segments(&self) -> usize {
-        self.inner.max_transmit_segments()
-    }
-
-    fn max_receive_segments(&self) -> usize {
-        self.inner.max_receive_segments()
-    }
-
-    fn may_fragment(&self) -> bool {
-        self.inner.may_fragment()
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[tokio::test]
-    async fn each_flight_of_a_handshake_is_duplicated_once() {
-        let socket = BeaconSocket::new(UdpSocket::bind("127.0.0.1:0").unwrap(), mpsc::channel(1).0).unwrap();
-        let destination = socket.local_addr().unwrap();
-        let needs_duplicate = |contents: &[u8]| {
+    #[test]
+    fn each_flight_of_a_handshake_is_duplicated_once() {
+        let mut socket = LinkSocket::new(UdpSocket::bind("127.0.0.1:0").unwrap(), mpsc::channel(1).0).unwrap();
+        let destination = socket.socket.local_addr().unwrap();
+        let needs_duplicate = |socket: &mut LinkSocket, contents: &[u8]| {
             socket.needs_duplicate(&Transmit { destination, ecn: None, contents, segment_size: None, src_ip: None })
         };
         let (initial, handshake) = (&[0xC0, 0, 0, 0, 1, 0, 0, 0, 1, 0][..], &[0xE0, 0, 0, 0, 1, 0, 0, 1, 0][..]);
         let last_flight = &[initial, handshake].concat()[..];
-        assert!(!needs_duplicate(initial));
+        assert!(!needs_duplicate(&mut socket, initial));
         socket.duplicate_handshake(destination);
         let datagrams = [&[0x40, 0][..], initial, initial, last_flight, last_flight];
-        assert_eq!(datagrams.map(needs_duplicate), [false, true, false, true, false]);
+        assert_eq!(datagrams.map(|contents| needs_duplicate(&mut socket, contents)), [false, true, false, true, false]);
     }
 
     #[test]

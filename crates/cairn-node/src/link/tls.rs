@@ -5,16 +5,17 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use cairn_model::fleet::NodeId;
-use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
-use quinn::rustls::client::Resumption;
-use quinn::rustls::crypto::CryptoProvider;
-use quinn::rustls::crypto::ring::kx_group::X25519;
-use quinn::rustls::pki_types::{CertificateDer, UnixTime};
-use quinn::rustls::server::WebPkiClientVerifier;
-use quinn::rustls::time_provider::TimeProvider;
-use quinn::rustls::{self, RootCertStore};
+use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use ring::hmac;
+use rustls::RootCertStore;
+use rustls::client::Resumption;
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::kx_group::X25519;
+use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::server::WebPkiClientVerifier;
+use rustls::time_provider::TimeProvider;
 
+use super::connection::Connection;
 use crate::fleet::{Credentials, Keyring};
 
 /// The ALPN name of the link protocol. A handshake with a peer that does not offer it fails.
@@ -31,8 +32,8 @@ impl TimeProvider for FixedTime {
 }
 
 pub struct TlsConfigs {
-    pub client: quinn::ClientConfig,
-    pub server: quinn::ServerConfig,
+    pub client: quinn_proto::ClientConfig,
+    pub server: quinn_proto::ServerConfig,
     /// The same at every start, so that a restarted node resets its peers' old connections before they time out.
     pub reset_key: Arc<hmac::Key>,
 }
@@ -65,22 +66,26 @@ impl TlsConfigs {
         server.alpn_protocols.clone_from(&client.alpn_protocols);
         server.send_tls13_tickets = 0;
 
-        let mut server = quinn::ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(server)?));
+        let mut server = quinn_proto::ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(server)?));
         // Migration keeps a link open when a NAT gives the dialer a new address.
         server.migration(true).validation_token.sent(0);
         server.max_incoming(4096).incoming_buffer_size_total(8 << 20);
-        Ok(Self { client: quinn::ClientConfig::new(Arc::new(QuicClientConfig::try_from(client)?)), server, reset_key })
+        Ok(Self {
+            client: quinn_proto::ClientConfig::new(Arc::new(QuicClientConfig::try_from(client)?)),
+            server,
+            reset_key,
+        })
     }
 }
 
 /// Returns the node at the other end of an established `connection`, if the current manifest allows it a link.
-pub fn authenticate_connection(connection: &quinn::Connection, keyring: &Keyring) -> Result<NodeId> {
+pub fn authenticate_connection(connection: &Connection, keyring: &Keyring) -> Result<NodeId> {
     keyring.authenticate_peer(&get_peer_certificate(connection)?)
 }
 
 /// Returns the certificate that the fleet's CA has issued to the other end of an established `connection`.
-pub fn get_peer_certificate(connection: &quinn::Connection) -> Result<CertificateDer<'static>> {
-    let chain =
-        connection.peer_identity().and_then(|identity| identity.downcast::<Vec<CertificateDer<'static>>>().ok());
+pub fn get_peer_certificate(connection: &Connection) -> Result<CertificateDer<'static>> {
+    let identity = connection.inspect_quic(|quic| quic.crypto_session().peer_identity());
+    let chain = identity.and_then(|identity| identity.downcast::<Vec<CertificateDer<'static>>>().ok());
     chain.and_then(|chain| chain.into_iter().next()).context("the peer presented no certificate")
 }

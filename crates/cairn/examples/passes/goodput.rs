@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use cairn_client::Intent;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::grid::Position;
+use cairn_model::plan::Beam;
 use cairn_model::storage::get_allocated_bytes;
 use cairn_model::transfer::TransferClass::{self, Archive, Delivery};
 use cairn_node::event_log::NodeEvent;
@@ -44,6 +45,9 @@ pub struct Arguments {
     backlog_factor: f64,
     #[command(flatten)]
     link: LinkArguments,
+    /// The robots' downlinks share a beam of this rate
+    #[arg(long)]
+    beam_mbps: Option<f64>,
     /// As in `cairn cluster run`; times are reported in scenario seconds
     #[arg(long, default_value_t = 1.0)]
     speed: f64,
@@ -82,6 +86,8 @@ pub async fn measure_goodput(arguments: &Arguments, mut options: ClusterOptions)
         arguments.link.build_contact(robot, satellite, PASS_START_S..end_s)
     };
     scenario.contacts = scenario.iter_role(Role::Robot).map(build_pass).collect();
+    let build_beam = |rate_mbps: f64| (satellite, Beam { down_bps: (rate_mbps * 1e6) as u64, is_multicast: false });
+    scenario.beams.extend(arguments.beam_mbps.map(build_beam));
     let mut areas: Vec<_> = (0..scenario.areas.len()).collect();
     areas.sort_by_cached_key(|area| Reverse(scenario.visits.iter().filter(|visit| visit.area == *area).count()));
     areas.truncate(POPULAR_AREA_COUNT.min(robots));
@@ -227,6 +233,14 @@ fn report_goodput(arguments: &Arguments, cluster: &Cluster) -> Result<()> {
         println!("{name}: complete {complete:.2}%, with ranges {stored:.2}%, wire {wire:.2}%");
         println!("  complete % by pass: {}", format_quantiles(percentages));
         println!("  first payload s: {}", format_quantiles(delays_s));
+        if let Some(beam_mbps) = arguments.beam_mbps.filter(|_| !is_up) {
+            let duration_s = passes[passes.len() - 1].end_s - PASS_START_S;
+            let beam_bytes = beam_mbps * 1e6 / 8.0 * duration_s * arguments.payload_scale;
+            let [stored, wire] = [stored_bytes, wire_bytes].map(|bytes| 100.0 * bytes as f64 / beam_bytes);
+            let traffic = cluster.get_emulator().list_beam_traffic();
+            let overflow_count: u64 = traffic.iter().map(|(_, traffic)| traffic.overflow_packet_count).sum();
+            println!("beam: with ranges {stored:.2}%, wire {wire:.2}%, {overflow_count} packets overflowed");
+        }
     }
     Ok(())
 }

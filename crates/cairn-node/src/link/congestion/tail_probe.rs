@@ -33,16 +33,16 @@ impl TailProbe {
         self.waiting_since = (in_flight_bytes > 0).then_some(now);
     }
 
-    /// Returns whether a probe is due, and the time until the next call.
-    pub fn poll_probe(&mut self, profile: &LinkProfile, now: Instant) -> (bool, Duration) {
-        let min_interval =
-            (INTERVAL_RTT_COUNT * profile.estimate_rtt()).max(profile.scale_duration(MIN_INTERVAL_MS, 50));
-        let is_due =
-            self.waiting_since.is_some_and(|since| now >= since + min_interval.max(INTERVAL_RTT_COUNT * self.min_rtt));
+    /// Returns whether a probe is due, and the time of the next one unless an ACK precedes it.
+    pub fn poll_probe(&mut self, profile: &LinkProfile, now: Instant) -> (bool, Option<Instant>) {
+        let Some(waiting_since) = &mut self.waiting_since else { return (false, None) };
+        let rtt = profile.estimate_rtt().max(self.min_rtt);
+        let interval = (INTERVAL_RTT_COUNT * rtt).max(profile.scale_duration(MIN_INTERVAL_MS, 50));
+        let is_due = now >= *waiting_since + interval;
         if is_due {
-            self.waiting_since = Some(now);
+            *waiting_since = now;
         }
-        (is_due, min_interval)
+        (is_due, Some(*waiting_since + interval))
     }
 }
 

@@ -227,7 +227,7 @@ impl LinkManager {
         let is_listed = self.directory.list_known_addresses(peer).contains(&address);
         let is_only_path = addresses.is_empty() && !self.links.contains_key(&peer);
         let path_kind = if is_listed || is_only_path { PathKind::Primary } else { PathKind::Alternative };
-        let mut profile = self.directory.build_profile(self.directory.find_hint(peer, path_kind), address);
+        let mut profile = self.directory.build_profile(peer, self.directory.find_hint(peer, path_kind), address);
         let (now, max_silence) = (Instant::now(), self.to_real_interval(LOSS_EVIDENCE_MS));
         let late_count = self.endpoint.count_late_answers(address, self.to_real_interval(JAM_EVIDENCE_MS));
         let attempt = self.attempts.entry(peer).or_default();
