@@ -23,6 +23,12 @@ pub struct Location {
     committing_reports: Vec<Fix>,
 }
 
+/// Returns the fix of a capture, dated no later than the present, if it may replace `latest`.
+fn check_capture(context: &Context, fix: Fix, latest: Option<Fix>) -> Option<Fix> {
+    let fix = Fix { time: fix.time.min(context.now), ..fix };
+    check_fix(fix, latest, context.now).is_ok().then_some(fix)
+}
+
 impl Location {
     /// Replays the node's own captures in `inventory` and the `stored` position, in order of time.
     pub fn restore(context: &Context, inventory: &Inventory, stored: Option<Fix>) -> Self {
@@ -32,10 +38,15 @@ impl Location {
         fixes.retain(|fix| stored.is_none() || fix.time <= context.now);
         fixes.sort_by_key(|fix| fix.time);
         let later = fixes.split_off(stored.map_or(0, |stored| fixes.partition_point(|fix| fix.time <= stored.time)));
+        let mut accepted = Vec::new();
+        let extend_accepted = |accepted: &mut Vec<Fix>, captures: Vec<Fix>| {
+            captures.into_iter().for_each(|fix| accepted.extend(check_capture(context, fix, accepted.last().copied())));
+        };
+        extend_accepted(&mut accepted, fixes);
+        accepted.extend(stored);
+        extend_accepted(&mut accepted, later);
         let mut location = Self::default();
-        fixes.into_iter().for_each(|fix| _ = location.record_capture(context, fix));
-        stored.into_iter().for_each(|fix| location.record_report(context, fix));
-        later.into_iter().for_each(|fix| _ = location.record_capture(context, fix));
+        location.predictor.replay_positions(context.fleet(), &accepted);
         location
     }
 
@@ -93,15 +104,12 @@ impl Location {
 
     /// Takes the position of a capture, if it is the newest and plausible. Returns whether it was.
     pub fn record_capture(&mut self, context: &Context, fix: Fix) -> bool {
-        let fix = Fix { time: fix.time.min(context.now), ..fix };
-        let is_accepted = check_fix(fix, self.get_latest_fix(), context.now).is_ok();
-        if is_accepted {
-            for reports in [&mut self.pending_reports, &mut self.committing_reports] {
-                reports.retain(|report| report.time > fix.time);
-            }
-            self.record_report(context, fix);
+        let Some(fix) = check_capture(context, fix, self.get_latest_fix()) else { return false };
+        for reports in [&mut self.pending_reports, &mut self.committing_reports] {
+            reports.retain(|report| report.time > fix.time);
         }
-        is_accepted
+        self.record_report(context, fix);
+        true
     }
 
     pub fn encode_entry(&self) -> Option<Vec<u8>> {

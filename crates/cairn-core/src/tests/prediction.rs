@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use cairn_model::Timestamp;
+use cairn_model::fix::Fix;
 use cairn_model::fleet::{Area, Fleet};
 use cairn_model::grid::Region;
 use cairn_model::record_body::{Activity, AreaActivity, encode_region};
@@ -37,6 +38,7 @@ struct Driver {
     predictor: Predictor,
     offset: Coord,
     now: Timestamp,
+    fixes: Vec<Fix>,
 }
 
 impl Driver {
@@ -45,7 +47,7 @@ impl Driver {
         Arc::make_mut(&mut fleet).areas = centres.iter().copied().map(create_area).collect();
         let mut predictor = Predictor::default();
         predictor.record_position(&fleet, START, create_position(start.0, start.1));
-        Self { fleet, predictor, offset: start.into(), now: START }
+        Self { fleet, predictor, offset: start.into(), now: START, fixes: Vec::new() }
     }
 
     fn drive_to(&mut self, target: (f64, f64)) {
@@ -54,7 +56,9 @@ impl Driver {
         {
             self.offset = self.offset + remaining * (50.0 / remaining.magnitude());
             self.now += 25_000;
-            self.predictor.record_position(&self.fleet, self.now, create_position(self.offset.x, self.offset.y));
+            let position = create_position(self.offset.x, self.offset.y);
+            self.predictor.record_position(&self.fleet, self.now, position);
+            self.fixes.push(Fix { time: self.now, position });
         }
     }
 
@@ -252,4 +256,19 @@ fn intent_off_the_course_is_a_later_entry_or_a_doubtful_one_unless_it_is_certain
         |stated| weigh_intent(1, stated, 0.5, 2.0).iter().map(|timing| timing.probability).sum::<f32>();
     assert!((0.1..0.6).contains(&sum_probabilities(0.8)), "{}", sum_probabilities(0.8));
     assert!(sum_probabilities(0.2) < sum_probabilities(0.8) && sum_probabilities(1.0) > 0.99);
+}
+
+#[test]
+fn a_replay_of_a_long_track_predicts_as_the_track_did() {
+    let centres = list_grid_centres();
+    let mut driver = Driver::new(&centres, (0.0, 0.0));
+    // About 3,000 km, of which the replay covers the last 1,150.
+    (0..200).for_each(|index| driver.survey_area(centres[index * 7 % centres.len()]));
+    let mut replayed = Predictor::default();
+    replayed.replay_positions(&driver.fleet, &driver.fixes);
+    assert_eq!(replayed.list_visited_areas(), driver.predictor.list_visited_areas());
+    assert_eq!(replayed.get_latest_position(), driver.predictor.get_latest_position());
+    let (weights, expected) = (replayed.list_choice_weights(), driver.predictor.list_choice_weights());
+    assert!(!weights.is_empty() && weights.len() == expected.len());
+    assert!(weights.iter().zip(&expected).all(|(left, right)| (left - right).abs() < 0.05), "{weights:?} {expected:?}");
 }

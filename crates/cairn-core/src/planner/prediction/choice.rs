@@ -65,13 +65,15 @@ const MAX_ENTRANCE_COUNT: usize = 24;
 /// Ends are ignored up to the first of these shares, and trusted from the second.
 const END_SHARES: [f64; 2] = [0.35, 0.6];
 /// Older examples are dropped, so the model follows a change of habit within about 300 km.
-const MAX_EXAMPLE_COUNT: usize = 96;
+pub const MAX_EXAMPLE_COUNT: usize = 96;
 /// Below 1, because the examples of one approach are not independent. It is the same for all: equal weights per visit would
 /// favour short paths, and so near areas.
 const EXAMPLE_WEIGHT: f32 = 0.3;
 /// The Newton steps after a visit, and after a change of the prior.
 const ITERATION_COUNT: usize = 12;
 const PRIOR_ITERATION_COUNT: usize = 2;
+/// Enough to converge from the prior, after a replay of many visits.
+const MAX_ITERATION_COUNT: usize = 4 * ITERATION_COUNT;
 /// A reported weight counts only within this distance of its initial value.
 const MAX_WEIGHT_CHANGE: f32 = 8.0;
 /// Newton steps use only the diagonal of the Hessian, so they are damped and bounded.
@@ -203,11 +205,15 @@ impl ChoiceModel {
         values
     }
 
-    /// Adds the examples of one visit, and fits the weights again.
-    pub fn learn_examples(&mut self, examples: impl IntoIterator<Item = Example>) {
+    /// Adds the examples of one visit. The weights change only with [`Self::fit_weights`].
+    pub fn add_examples(&mut self, examples: impl IntoIterator<Item = Example>) {
         self.examples.extend(examples);
         self.examples.drain(..self.examples.len().saturating_sub(MAX_EXAMPLE_COUNT));
-        for _ in 0..ITERATION_COUNT {
+    }
+
+    /// Fits the weights to the examples, of which `visit_count` visits are new.
+    pub fn fit_weights(&mut self, visit_count: usize) {
+        for _ in 0..(visit_count * ITERATION_COUNT).min(MAX_ITERATION_COUNT) {
             self.improve_weights();
         }
     }

@@ -15,6 +15,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use cairn_model::Timestamp;
+use cairn_model::fix::Fix;
 use cairn_model::fleet::Fleet;
 use cairn_model::grid::{Position, Region};
 use cairn_model::record_body::{Activity, EncodedTile};
@@ -24,7 +25,7 @@ use geo::{Coord, Vector2DOps};
 pub use self::candidates::CANDIDATE_COUNT;
 use self::candidates::{Candidate, Observations, describe_transition, list_candidates};
 pub use self::choice::average_weights;
-use self::choice::{COURSE_FEATURES, ChoiceModel, Example, Feature};
+use self::choice::{COURSE_FEATURES, ChoiceModel, Example, Feature, MAX_EXAMPLE_COUNT};
 pub use self::intents::DeclaredEntry;
 use self::intents::{AreaEstimate, combine_intents};
 use self::outline::Outline;
@@ -46,6 +47,8 @@ const PREPARED_BATCH_COUNT: usize = 4;
 /// The candidates are kept as a future example at each visit and after each this much path, up to this many times.
 const SAMPLE_SPACING_M: f64 = 3000.0;
 const MAX_SAMPLE_COUNT: usize = 24;
+/// A replay covers the path of this many samples, about 1,150 km. The model would forget what precedes it.
+const REPLAYED_SAMPLE_COUNT: usize = 4 * MAX_EXAMPLE_COUNT;
 /// The rate of later entries is the mean over this many entries after the next.
 const LATER_ENTRY_COUNT: usize = 3;
 /// The share of their later entries that is left to undeclared areas, however many intents there are.
@@ -126,7 +129,26 @@ impl Predictor {
     }
 
     pub fn record_position(&mut self, fleet: &Fleet, time: Timestamp, position: Position) {
-        let Some(step_m) = self.track.record_position(time, position) else { return };
+        let visit_count = self.extend_track(fleet, time, position);
+        self.model.fit_weights(visit_count);
+    }
+
+    /// As [`Self::record_position`] for each of `fixes`, in a time that does not grow with the number of their visits.
+    pub fn replay_positions(&mut self, fleet: &Fleet, fixes: &[Fix]) {
+        let (mut track, mut remaining_m) = (Track::default(), REPLAYED_SAMPLE_COUNT as f64 * SAMPLE_SPACING_M);
+        let steps_m = Vec::from_iter(fixes.iter().map(|fix| track.record_position(fix.time, fix.position)));
+        let start_index = steps_m.iter().rposition(|step_m| {
+            remaining_m -= step_m.unwrap_or(0.0).min(SAMPLE_SPACING_M);
+            remaining_m < 0.0
+        });
+        let replayed = fixes[start_index.unwrap_or(0)..].iter();
+        let visit_count = replayed.map(|fix| self.extend_track(fleet, fix.time, fix.position)).sum();
+        self.model.fit_weights(visit_count);
+    }
+
+    /// Returns the number of visits that `position` has shown.
+    fn extend_track(&mut self, fleet: &Fleet, time: Timestamp, position: Position) -> usize {
+        let Some(step_m) = self.track.record_position(time, position) else { return 0 };
         if self.has_unprepared_areas {
             // A watershed takes 25 ms to tile, which is better spent here than at the start of a pass.
             let nearest = self.catalog.find_nearest(fleet, position, PREPARED_AREA_COUNT);
@@ -137,8 +159,9 @@ impl Predictor {
         }
 
         let containing = self.catalog.list_containing(fleet, to_coord(position));
-        for visit in self.visits.record_waypoint(time, position, step_m, &containing, self.model.compute_end_trust()) {
-            self.learn_visit(&visit);
+        let visits = self.visits.record_waypoint(time, position, step_m, &containing, self.model.compute_end_trust());
+        for visit in &visits {
+            self.learn_visit(visit);
             self.unsampled_m = SAMPLE_SPACING_M;
         }
         self.unsampled_m += step_m;
@@ -148,6 +171,7 @@ impl Predictor {
             self.samples.push_back((time, candidates));
             self.samples.drain(..self.samples.len().saturating_sub(MAX_SAMPLE_COUNT));
         }
+        visits.len()
     }
 
     fn learn_visit(&mut self, visit: &Visit) {
@@ -158,7 +182,7 @@ impl Predictor {
             let candidates = candidates.iter().map(|candidate| candidate.features).collect();
             Some(Example { candidates, chosen_index })
         };
-        self.model.learn_examples(self.samples.drain(..sample_count).filter_map(to_example));
+        self.model.add_examples(self.samples.drain(..sample_count).filter_map(to_example));
     }
 
     fn list_candidates(&self, fleet: &Fleet, position: Position, course: Option<&Course>) -> Vec<Candidate> {
