@@ -79,6 +79,8 @@ pub struct Kind {
     pub is_distinct: bool,
     /// Headers older than this are not sent speculatively. A declared or occupied area still gets them.
     pub max_age_s: f64,
+    /// An answer counts as complete without observations that are older than this. `None` is unlimited.
+    pub max_history_s: Option<f64>,
 }
 
 impl Kind {
@@ -88,7 +90,8 @@ impl Kind {
         let name = name.into();
         let is_distinct = name != DEFAULT_REDUNDANT_KIND;
         let (weight, half_life_s) = (weight.min(MAX_WEIGHT), half_life_s.min(MAX_HALF_LIFE_S));
-        Self { name, weight, half_life_s, is_distinct, max_age_s: DEFAULT_MAX_AGE_HALF_LIVES * half_life_s }
+        let max_age_s = DEFAULT_MAX_AGE_HALF_LIVES * half_life_s;
+        Self { name, weight, half_life_s, is_distinct, max_age_s, max_history_s: None }
     }
 
     /// Replaces the defaults with the values that a file or the manifest gives.
@@ -99,6 +102,21 @@ impl Kind {
             max_age_s: max_age_s.unwrap_or(self.max_age_s).min(DEFAULT_MAX_AGE_HALF_LIVES * MAX_HALF_LIFE_S),
             ..self
         }
+    }
+
+    /// A value that is not positive, or as long as the longest half-life, is unlimited.
+    #[must_use]
+    pub fn with_max_history(self, max_history_s: Option<f64>) -> Self {
+        Self { max_history_s: max_history_s.filter(|value| *value > 0.0 && *value < MAX_HALF_LIFE_S), ..self }
+    }
+
+    pub fn get_max_history_ms(&self) -> Option<i64> {
+        self.max_history_s.map(|max_history_s| (max_history_s * 1000.0).ceil() as i64)
+    }
+
+    /// Returns the earliest capture time that a query with `query_since` needs at `now`. `None` is unlimited.
+    pub fn find_needed_since(&self, query_since: Option<Timestamp>, now: Timestamp) -> Option<Timestamp> {
+        query_since.max(self.get_max_history_ms().map(|max_history_ms| now.saturating_sub(max_history_ms)))
     }
 
     pub fn get_gain_rule(&self) -> GainRule {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::table::read_text;
 
 /// The fields of [`KindTable`].
-const KEYS: [&str; 4] = ["weight", "half_life_s", "distinct", "max_age_s"];
+const KEYS: [&str; 5] = ["weight", "half_life_s", "distinct", "max_age_s", "max_history_s"];
 /// The keys that shape generated captures, so that one file serves a fleet and its scenarios.
 const GENERATOR_KEYS: [&str; 4] = ["share", "size_bytes", "radius_m", "mean_importance"];
 
@@ -22,6 +22,7 @@ pub struct KindTable {
     half_life_s: f64,
     distinct: Option<bool>,
     max_age_s: Option<f64>,
+    max_history_s: Option<f64>,
 }
 
 impl KindTable {
@@ -33,6 +34,7 @@ impl KindTable {
             half_life_s: kind.half_life_s,
             distinct: Some(kind.is_distinct).filter(|is_distinct| *is_distinct != default.is_distinct),
             max_age_s: Some(kind.max_age_s).filter(|max_age_s| *max_age_s != default.max_age_s),
+            max_history_s: kind.max_history_s,
         }
     }
 }
@@ -83,7 +85,7 @@ fn parse_kinds(text: &str) -> Result<Vec<Kind>> {
 pub fn validate_kinds(kinds: IndexMap<String, KindTable>) -> Result<Vec<Kind>> {
     let kind_count = kinds.len();
     ensure!((1..=MAX_KIND_COUNT).contains(&kind_count), "kinds has {kind_count} tables, not 1 to {MAX_KIND_COUNT}");
-    let parse_kind = |(name, KindTable { weight, half_life_s, distinct, max_age_s }): (String, _)| {
+    let parse_kind = |(name, KindTable { weight, half_life_s, distinct, max_age_s, max_history_s }): (String, _)| {
         ensure!((1..=MAX_KIND_BYTES).contains(&name.len()), "kind {name:?} is not 1 to {MAX_KIND_BYTES} bytes long");
         ensure!(
             (0.0..=MAX_WEIGHT).contains(&weight),
@@ -93,7 +95,10 @@ pub fn validate_kinds(kinds: IndexMap<String, KindTable>) -> Result<Vec<Kind>> {
         if let Some(max_age_s) = max_age_s {
             ensure!(max_age_s >= 0.0, "max_age_s {max_age_s} of kind {name:?} is not a non-negative number");
         }
-        Ok(Kind::new(name, weight, half_life_s).with_overrides(distinct, max_age_s))
+        if let Some(max_history_s) = max_history_s {
+            ensure!(max_history_s > 0.0, "max_history_s {max_history_s} of kind {name:?} is not a positive number");
+        }
+        Ok(Kind::new(name, weight, half_life_s).with_overrides(distinct, max_age_s).with_max_history(max_history_s))
     };
     kinds.into_iter().map(parse_kind).collect()
 }
@@ -101,6 +106,26 @@ pub fn validate_kinds(kinds: IndexMap<String, KindTable>) -> Result<Vec<Kind>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_default_notes_have_a_limited_history() {
+        let model = read_fleet_value_model(None, Resolution::Ten).unwrap();
+        let limited = model.kinds.iter().filter_map(|kind| Some((&*kind.name, kind.max_history_s?)));
+        assert_eq!(Vec::from_iter(limited), [("passability_note", 8.0 * 86_400.0)]);
+    }
+
+    #[test]
+    fn max_history_s_is_positive_or_unlimited() {
+        let parse_value = |line: &str| {
+            let kinds = parse_kinds(&format!("[kinds.passability_note]\nweight = 3\nhalf_life_s = 60\n{line}"));
+            kinds.map(|kinds| kinds[0].max_history_s).map_err(|error| error.to_string())
+        };
+        assert_eq!(["", "max_history_s = inf", "max_history_s = 90"].map(parse_value), [None, None, Some(90.0)].map(Ok));
+        for value in ["0", "-1", "nan"] {
+            let error = parse_value(&format!("max_history_s = {value}")).unwrap_err();
+            assert!(error.contains("max_history_s") && error.contains("passability_note"), "{error}");
+        }
+    }
 
     #[test]
     fn a_kind_that_never_ages_has_numbers_that_json_can_hold() {

@@ -174,6 +174,9 @@ pub struct Kind {
     /// Older headers are sent only for a declared or occupied area.
     #[serde(default)]
     pub max_age_s: Option<f64>,
+    /// An answer counts as complete without older observations. Null if it is unlimited.
+    #[serde(default)]
+    pub max_history_s: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -31,6 +31,7 @@ pub async fn get_fleet(api: Api) -> ApiResult<Json<Fleet>> {
         half_life_s: kind.half_life_s,
         distinct: kind.is_distinct,
         max_age_s: Some(kind.max_age_s),
+        max_history_s: kind.max_history_s,
     });
     Ok(Json(Fleet { cell_resolution: fleet.model.resolution.into(), kinds: kinds.collect(), nodes }))
 }

@@ -92,6 +92,8 @@ struct KindEntry {
     max_age_s: Option<f64>,
     #[prost(enumeration = "Publication", tag = "6")]
     publication: i32,
+    #[prost(double, optional, tag = "7")]
+    max_history_s: Option<f64>,
     #[prost(uint64, tag = "15")]
     change_number: u64,
 }
@@ -105,6 +107,7 @@ impl KindEntry {
             half_life_s: kind.half_life_s,
             is_distinct: Some(kind.is_distinct).filter(|is_distinct| *is_distinct != default.is_distinct),
             max_age_s: Some(kind.max_age_s).filter(|max_age_s| *max_age_s != default.max_age_s),
+            max_history_s: kind.max_history_s,
             publication: Publication::Pending.into(),
             change_number,
         }
@@ -115,7 +118,7 @@ impl KindEntry {
     }
 
     fn into_kind(self) -> Kind {
-        Kind::new(self.name, self.weight, self.half_life_s).with_overrides(self.is_distinct, self.max_age_s)
+        Kind::new(self.name, self.weight, self.half_life_s).with_overrides(self.is_distinct, self.max_age_s).with_max_history(self.max_history_s)
     }
 }
 

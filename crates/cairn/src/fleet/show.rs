@@ -77,6 +77,7 @@ struct KindView {
     half_life_s: f64,
     distinct: bool,
     max_age_s: f64,
+    max_history_s: Option<f64>,
 }
 
 impl ManifestView {
@@ -95,6 +96,7 @@ impl ManifestView {
             half_life_s: kind.half_life_s,
             distinct: kind.is_distinct,
             max_age_s: kind.max_age_s,
+            max_history_s: kind.max_history_s,
         });
         Ok(Self {
             number,
@@ -129,12 +131,13 @@ impl ManifestView {
         let kinds = self.kinds.iter().map(|kind| {
             let [weight, half_life, max_age] =
                 [kind.weight, kind.half_life_s, kind.max_age_s].map(|value| value.to_string());
-            [kind.name.clone(), weight, half_life, kind.distinct.to_string(), max_age]
+            let max_history = kind.max_history_s.map_or("unlimited".into(), |value| value.to_string());
+            [kind.name.clone(), weight, half_life, kind.distinct.to_string(), max_age, max_history]
         });
         let mut sections = vec![
             fields,
             format_table(["NODE", "ROLE", "ADDRESS", "KEY", "REVOKED FROM"], nodes),
-            format_table(["KIND", "WEIGHT", "HALF LIFE S", "DISTINCT", "MAX AGE S"], kinds),
+            format_table(["KIND", "WEIGHT", "HALF LIFE S", "DISTINCT", "MAX AGE S", "MAX HISTORY S"], kinds),
         ];
         for (title, targets) in [("RETRACTED", &self.retractions), ("CONFIRMED", &self.confirmations)] {
             sections.extend(

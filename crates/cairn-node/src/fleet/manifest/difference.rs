@@ -141,8 +141,9 @@ fn describe_revocation(name: &str, previous: Option<Timestamp>, next: Option<Tim
 
 fn describe_kind(entry: &KindEntry) -> String {
     let kind = entry.clone().into_kind();
+    let max_history = kind.max_history_s.map_or("unlimited".into(), |value| value.to_string());
     format!(
-        "weight {}, half_life_s {}, distinct {}, max_age_s {}",
+        "weight {}, half_life_s {}, distinct {}, max_age_s {}, max_history_s {max_history}",
         kind.weight, kind.half_life_s, kind.is_distinct, kind.max_age_s
     )
 }
