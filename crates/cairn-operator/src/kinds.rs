@@ -120,7 +120,10 @@ mod tests {
             let kinds = parse_kinds(&format!("[kinds.passability_note]\nweight = 3\nhalf_life_s = 60\n{line}"));
             kinds.map(|kinds| kinds[0].max_history_s).map_err(|error| error.to_string())
         };
-        assert_eq!(["", "max_history_s = inf", "max_history_s = 90"].map(parse_value), [None, None, Some(90.0)].map(Ok));
+        assert_eq!(
+            ["", "max_history_s = inf", "max_history_s = 90"].map(parse_value),
+            [None, None, Some(90.0)].map(Ok)
+        );
         for value in ["0", "-1", "nan"] {
             let error = parse_value(&format!("max_history_s = {value}")).unwrap_err();
             assert!(error.contains("max_history_s") && error.contains("passability_note"), "{error}");

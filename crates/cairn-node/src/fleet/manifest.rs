@@ -118,7 +118,9 @@ impl KindEntry {
     }
 
     fn into_kind(self) -> Kind {
-        Kind::new(self.name, self.weight, self.half_life_s).with_overrides(self.is_distinct, self.max_age_s).with_max_history(self.max_history_s)
+        Kind::new(self.name, self.weight, self.half_life_s)
+            .with_overrides(self.is_distinct, self.max_age_s)
+            .with_max_history(self.max_history_s)
     }
 }
 
