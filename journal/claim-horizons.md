@@ -35,6 +35,7 @@ A higher `max_unheard_stations` excuses only silence: of the running stations, a
   That cycle first counted from the comparison, and now counts from the news of the rollback. And a station claimed between the other's incarnations record and its next state: 4 of 18 runs of the test on real processes failed, and 0 of 42 after the fix.
 - **A state every 10 s, with every stream of the retention.** An idle link carried 51 bytes a second, against a limit of 40, and control traffic grew 2.8 times with the robots' restarts. The period is now 30 to 60 s at the default cycle, and retired streams are listed only while a station may lack them.
 - **Unlisted packs as a loss.** Restarts during an outage of a shared object store would have stopped every claim.
+- **Any station without a loss as a repair,** and **0.4.0 as silent.** See [wiped holders](wiped-holder-escapes-claim.md) and [upgrades](claims-beside-previous-release.md).
 
 ## Cleared share
 

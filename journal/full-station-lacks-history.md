@@ -1,36 +1,19 @@
-# A full station lacked history although it had every header
+# A station that stayed full stopped robots, in two ways
 
-Found by a tester of [the horizons](../docs/claims.md), a model, by reading and then on real processes. Both causes need a fleet that is older than the retention of headers.
+The authors of the [horizons](claim-horizons.md) and of the [pending lists](station-declines-no-header.md), both models, had found these by reading, and had left a failing test for each. Both tests now pass. Neither fault was run on real processes.
 
-## After a restart (fixed)
+**Retired streams.** No state lists the old payloads of a retired stream, and a full station never takes the page after which the next is revived. With over a page waiting, it said `lacks_history` for good, although it had every header.
+A stream retires only after an idle cycle, so states that are less than a cycle apart list every payload. A station now stores the time of the last state that it had in full, and the author's count of retired items.
+The next state needs no page if it follows within a cycle, or if that count is the same, as after the author's downtime.
 
-**Symptom.** A station of 20 MB was full for 30 days, in which the fleet saved 4,600 scans. Its robot passed its check. After one restart, it failed with `lacks_history` for good.
+Advancing the pages by headers would also cover a full station that was absent for longer. It was not built: the restoration would need a second cursor, and would revive the whole archive for a station that takes none of it.
 
-**Cause.** A state lists scans too, and their summaries show the reader that they are no hazards. The station remembered the summaries that it had deleted only in memory.
-After the start it requested them again, until its table was half full. Each retracted period erased that memory too.
-
-**Fix.** The table stores the aliases of its deleted summaries, in the write that deletes them. It keeps those that another station lists and whose payloads it lacks,
-so the set is empty on a station with space. It is erased only when a kind becomes distinct or is renumbered.
-
-A deleted summary of a kind that had since become distinct also counted as known, although it leaves no gap. It no longer does (found by reading).
-
-Listing only distinct kinds in states would need no such set, but breaks the runs that keep a state small.
-
-**Test.** `a_station_knows_the_summaries_that_it_has_deleted_until_their_kind_becomes_distinct` in `cairn-core/src/headers/tests/claims.rs`.
-
-## After streams have retired without it (open)
-
-**Symptom.** With pages of 2 streams and 8 starts of a robot, a full station said `lacks_history` for good. The default page has 4,096 streams.
-
-**Cause.** No state lists a retired stream, so a reader lacks history until its last page has been revived. The next page waits for receipts, which a full station never signs.
-A refilling station likewise gets the headers of only a few pages ahead of their payloads.
+**The pending list.** Beyond 512 KB, about 4 million scattered aliases, a summary could not name its headers, and every reader had to take them for a gap. By calculation, one full station reaches that in two weeks.
+An oversized list now leaves out what another station has receipted, because that station's states account for it. It is recomputed every 30 s.
 
 | Option | Why not |
 | --- | --- |
-| Retire nothing that a running station lacks | Live state would grow with restarts for as long as one station is full. |
-| Trust a reader that has counted a state in every cycle, since a stream is live for longer | One outage of a cycle breaks the chain for good, and a clock step can shorten a stream's life. |
-| Page through the retired streams for headers, apart from the payloads | Right, and not built: it needs a cursor per pair of stations, and a durable record of what the reader has covered. |
+| Ranges in place of bitmaps | A sequence that its robot never uploaded would be a gap for good. |
+| Further records for the rest | Exact, but it would send megabytes to every station at each change. |
 
-[Satellites keep the claims of other stations](refilling-station-displaces-claim.md), so this stops only robots that reach no other.
-
-**Test.** `full_station_keeps_claiming_after_streams_have_retired_without_it` in `cairn-testbed/tests/simulator/claims.rs` is expected to fail.
+**Tests.** `full_station_keeps_claiming_after_streams_have_retired_without_it` in the simulator, and `a_list_beyond_the_size_limit_is_no_gap_for_a_reader_that_holds_its_payloads` in `cairn-core`.

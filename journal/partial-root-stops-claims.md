@@ -9,6 +9,7 @@ that of a robot whose bundle has an unpublished retraction, or of a station that
 
 **Fix.** The rule is for a station that has lost its manifest. It now holds only from a start until the first claim, and ends once the station has caught up. Otherwise the station claims under its last complete manifest, whose number its answers state.
 That claim is as true as without the root, and crosses no link to a node with other retractions.
+Once any station has the whole of a later manifest, [its states do not count](wiped-holder-escapes-claim.md#a-new-holder) at one that lacks a page, so that one stops as soon as it needs them.
 
 | Option | Why not |
 | --- | --- |

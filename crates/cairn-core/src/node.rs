@@ -31,12 +31,12 @@ use crate::satellite::Satellite;
 use crate::services::Services;
 use crate::station::Station;
 use crate::status::{
-    ArchiveProgress, ClockComparison, CustodyState, DriverReport, Explanation, Health, ReceivedHealth, Status,
+    ArchiveProgress, ClockComparison, CustodyState, DriverReport, Explanation, HEALTH_PERIOD_MS, Health,
+    ReceivedHealth, Status,
 };
 use crate::timer::{Timer, has_elapsed};
 
 const MAINTENANCE_PERIOD_MS: i64 = 600_000;
-const HEALTH_PERIOD_MS: i64 = 600_000;
 /// Space that a peer was granted this long ago, and has not used, is freed.
 const GRANT_TIMEOUT_MS: i64 = 3_600_000;
 

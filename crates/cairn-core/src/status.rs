@@ -6,6 +6,9 @@ use cairn_model::fleet::NodeId;
 use cairn_model::grid::Position;
 use cairn_model::storage::StorageClass;
 
+/// The longest interval between the [`Health`] records of a node with an open link.
+pub const HEALTH_PERIOD_MS: i64 = 600_000;
+
 /// How far an observation has come, as far as one node knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CustodyState {
@@ -106,6 +109,9 @@ pub struct Health {
     /// `None` if the driver has set none, as in a simulation.
     #[prost(message, optional, tag = "11")]
     pub driver_report: Option<DriverReport>,
+    /// True for a station from release 0.5.0.
+    #[prost(bool, tag = "12")]
+    pub publishes_states: bool,
 }
 
 /// The part of a node's health that only its driver knows.

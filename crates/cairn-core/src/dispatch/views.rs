@@ -68,6 +68,7 @@ pub fn build_health(services: &Services, role: &dyn RoleHandler, driver_report: 
         lost_count: role.list_lost(services).len() as u64 + unidentified_loss_count,
         plan_expires_at: context.config.plan.find_coverage_end(context.fleet(), context.id(), context.now),
         cache_bytes: inventory.get_cache_bytes() + releasable_bytes,
+        publishes_states: role.get_archive().is_some(),
         driver_report: driver_report.map(|report| DriverReport { clock_error_ms, clock_disagreement, ..report }),
     }
 }

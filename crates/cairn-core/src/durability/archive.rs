@@ -14,6 +14,7 @@
 //! It reads the inventory and the records through an [`ArchiveView`], and changes neither. The caller applies each
 //! [`ArchiveChange`] from [`Archive::poll_changes`] before it starts a transaction.
 
+mod counted_states;
 mod header_loss;
 mod lookup;
 mod losses;
@@ -34,6 +35,7 @@ use cairn_model::sequence_set::SequenceSet;
 use cairn_model::storage::{RetiredSelection, RetiredStream, Transaction, Unreadable};
 use prost::Message as _;
 
+pub use self::counted_states::{CountedStates, HeardSet, StateScope};
 pub use self::header_loss::HeaderLoss;
 use self::header_loss::HeaderRepair;
 use super::completeness::Completeness;
@@ -129,6 +131,8 @@ struct StoredArchive {
     is_record_unshared: bool,
     #[prost(message, optional, tag = "9")]
     header_repair: Option<HeaderRepair>,
+    #[prost(message, optional, tag = "10")]
+    counted_states: Option<CountedStates>,
 }
 
 /// What a station's store has of the archive at a start, apart from the inventory and the records.
@@ -153,6 +157,7 @@ pub struct Archive {
     /// The announced losses since the start, and some that have been repaired.
     lost: AliasSet,
     header_repair: Option<HeaderRepair>,
+    counted_states: CountedStates,
     /// See [`Self::poll_rollback`].
     has_new_rollback: bool,
     /// Held payloads that the store has indexed from packs, and not yet read back.
@@ -210,6 +215,7 @@ impl Archive {
             unannounced_losses: AliasSet::new(),
             lost: AliasSet::new(),
             header_repair: stored.header_repair,
+            counted_states: stored.counted_states.unwrap_or_default(),
             has_new_rollback: false,
             unverified: AliasSet::new(),
             unreadable: Unreadable::default(),
@@ -425,6 +431,7 @@ impl Archive {
         }
         if self.find_loss_id() != previous_loss_id || (is_newer && record.key.kind == RecordKind::INCARNATIONS) {
             (self.header_repair, self.has_new_rollback) = (None, true);
+            self.counted_states = CountedStates::default();
         }
     }
 
@@ -520,6 +527,7 @@ impl Archive {
             unreceipted_since: self.missing.get_unreceipted_since(),
             is_record_unshared: !self.is_record_shared,
             header_repair: self.header_repair,
+            counted_states: Some(self.counted_states.clone()).filter(|it| *it != CountedStates::default()),
         };
         transaction.entries.push((EntryKey::Archive.to_bytes(), Some(stored.encode_to_vec().into())));
     }

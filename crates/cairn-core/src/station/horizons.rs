@@ -13,7 +13,7 @@ use cairn_model::completeness::{ClaimBasis, ClaimBounds, UNLIMITED_SINCE};
 use cairn_model::fleet::NodeId;
 use smallvec::SmallVec;
 
-use crate::durability::archive::HeaderLoss;
+use crate::durability::archive::{CountedStates, HeaderLoss, HeardSet, StateScope};
 use crate::timer::has_elapsed;
 
 /// Bounds the states of one station that wait for headers.
@@ -37,6 +37,12 @@ impl Horizon {
 /// A state of another station, less what this one has been found to have.
 pub struct WaitingState {
     pub horizon: Horizon,
+    /// Whether terrestrial links joined the two stations when the state arrived.
+    pub is_connected: bool,
+    pub manifest_number: u64,
+    pub heard_set: HeardSet,
+    pub relayed_sets: Vec<HeardSet>,
+    pub scope: StateScope,
     /// What the author may lack, and the same without the repairs that are still provisional.
     pub loss: HeaderLoss,
     pub confirmed_loss: HeaderLoss,
@@ -51,6 +57,25 @@ pub struct WaitingState {
 }
 
 impl WaitingState {
+    /// Returns a state that lists nothing.
+    pub fn new(horizon: Horizon, loss: HeaderLoss, heard_set: HeardSet) -> Self {
+        Self {
+            horizon,
+            is_connected: false,
+            manifest_number: 0,
+            heard_set,
+            relayed_sets: Vec::new(),
+            scope: StateScope::default(),
+            loss,
+            confirmed_loss: loss,
+            has_unindexed_packs: false,
+            recent: AliasSet::new(),
+            old: AliasSet::new(),
+            has_unlisted_streams: false,
+            old_until: horizon.state_at,
+        }
+    }
+
     fn lacks_history(&self) -> bool {
         self.has_unlisted_streams || !self.old.is_empty()
     }
@@ -82,6 +107,11 @@ struct Peer {
     /// The same, or the peer's own confirmed loss if that is more; and since when that has been below [`HeaderLoss::All`].
     unrepaired: HeaderLoss,
     repaired_at: Timestamp,
+    /// Of its newest state.
+    has_loss: bool,
+    is_connected: bool,
+    /// Whether a state from after this station's start has counted.
+    has_later_state: bool,
 }
 
 impl Default for Peer {
@@ -97,6 +127,9 @@ impl Default for Peer {
             uncompared,
             unrepaired,
             repaired_at: 0,
+            has_loss: false,
+            is_connected: false,
+            has_later_state: false,
         }
     }
 }
@@ -125,11 +158,19 @@ pub struct Horizons {
     peers: BTreeMap<NodeId, Peer>,
     /// See [`Self::confirm_repairs`].
     unrepaired: HeaderLoss,
+    /// See [`Self::check_partners`].
+    awaits_partner: bool,
 }
 
 impl Horizons {
     pub fn new(started_at: Timestamp) -> Self {
-        Self { started_at, has_compared: false, peers: BTreeMap::new(), unrepaired: HeaderLoss::All }
+        Self {
+            started_at,
+            has_compared: false,
+            peers: BTreeMap::new(),
+            unrepaired: HeaderLoss::All,
+            awaits_partner: true,
+        }
     }
 
     /// Returns the successor that has no horizons. A comparison since the start still counts: it would have revealed a rollback.
@@ -152,7 +193,9 @@ impl Horizons {
 
     pub fn add_state(&mut self, station: NodeId, state: WaitingState, now: Timestamp) {
         self.record_loss(station, state.confirmed_loss);
-        let Peer { waiting, progressed_at, newest, .. } = self.peers.entry(station).or_default();
+        let peer = self.peers.entry(station).or_default();
+        (peer.has_loss, peer.is_connected) = (state.loss == HeaderLoss::All, state.is_connected);
+        let Peer { waiting, progressed_at, newest, .. } = peer;
         if state.loss < HeaderLoss::All {
             *newest = state.horizon.max(*newest);
         }
@@ -172,9 +215,24 @@ impl Horizons {
         self.peers.values().any(|peer| !peer.waiting.is_empty())
     }
 
+    /// Notes the retired streams whose headers this station got while they were live. A full one never gets their payloads.
+    pub fn excuse_retired(&mut self, counted: &CountedStates, cycle_ms: i64) {
+        for (station, peer) in &mut self.peers {
+            for state in peer.waiting.iter_mut().filter(|state| state.has_unlisted_streams) {
+                state.has_unlisted_streams = !counted.covers_retired(*station, state.scope, cycle_ms);
+            }
+        }
+    }
+
     /// Advances the horizons. `remove_known` removes from a set what this station has, and returns false if it cannot yet
-    /// tell that of the rest.
-    pub fn count_states(&mut self, mut remove_known: impl FnMut(&mut AliasSet) -> bool, now: Timestamp) {
+    /// tell that of the rest. Returns the states without a loss of which it now has every header, the old ones too.
+    pub fn count_states(
+        &mut self,
+        mut remove_known: impl FnMut(&mut AliasSet) -> bool,
+        manifest_number: u64,
+        now: Timestamp,
+    ) -> Vec<WaitingState> {
+        let mut whole_states = Vec::new();
         for peer in self.peers.values_mut() {
             let mut counted_count = 0;
             for (index, state) in peer.waiting.iter_mut().enumerate() {
@@ -183,10 +241,11 @@ impl Horizons {
                 if index == 0 && state.recent.len() + state.old.len() < previous_count {
                     peer.progressed_at = now;
                 }
-                if !state.recent.is_empty() || !is_history_known {
+                if !state.recent.is_empty() || !is_history_known || state.manifest_number > manifest_number {
                     continue;
                 }
                 let lacking = if state.lacks_history() { HeaderLoss::History } else { HeaderLoss::None };
+                peer.has_later_state |= state.horizon.state_at >= self.started_at;
                 if state.horizon.until >= self.started_at {
                     self.has_compared = true;
                     peer.uncompared =
@@ -201,16 +260,36 @@ impl Horizons {
                 counted_count = if state.lacks_history() { counted_count } else { index + 1 };
             }
             if counted_count > 0 {
-                peer.waiting.drain(..counted_count);
+                whole_states.extend(peer.waiting.drain(..counted_count).filter(|it| it.loss < HeaderLoss::All));
                 peer.progressed_at = now;
             }
+        }
+        whole_states
+    }
+
+    /// Returns the stations without a loss that this one hears. The end of a terrestrial route counts at once.
+    pub fn list_heard(&self, is_connected: impl Fn(NodeId) -> bool, limits: HorizonLimits) -> PerStation<NodeId> {
+        let is_heard = |(station, peer): &(&NodeId, &Peer)| {
+            !peer.has_loss && (is_connected(**station) || (!peer.is_connected && peer.is_running(limits)))
+        };
+        self.peers.iter().filter(is_heard).map(|(station, _)| *station).collect()
+    }
+
+    /// Defers every repair of the station `own` while it lacks the headers of a *partner*: a station with which it may have
+    /// saved hazards that no third has.
+    pub fn check_partners(&mut self, own: NodeId, counted: &CountedStates, now: Timestamp) {
+        self.awaits_partner =
+            self.peers.iter().any(|(station, peer)| !peer.has_later_state && !counted.are_separated(own, *station));
+        if self.awaits_partner {
+            self.reopen_repairs(now);
         }
     }
 
     /// Returns the most that a loss of this station can hide: nothing once it has the headers of a station without a loss.
     /// That is provisional, because the other station may yet learn of a rollback.
     pub fn get_provisional_loss(&self) -> HeaderLoss {
-        self.peers.values().map(|peer| peer.unrepaired).fold(HeaderLoss::All, HeaderLoss::min)
+        let repairs = self.peers.values().filter(|_| !self.awaits_partner);
+        repairs.map(|peer| peer.unrepaired).fold(HeaderLoss::All, HeaderLoss::min)
     }
 
     /// As [`Self::get_provisional_loss`], for the repairs that have stood for `duration_ms`. Only a confirmed

@@ -4,11 +4,14 @@
 //! whether their kind is distinct or not, because those form long runs. A reader learns that one is not distinct from its
 //! summary, which travels with the headers.
 
+mod receipts;
+mod record;
+
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use cairn_model::Timestamp;
-use cairn_model::alias::{AliasSet, EncodedAliasSet};
+use cairn_model::alias::AliasSet;
 use cairn_model::claim::PeerSummary;
 use cairn_model::clock::{has_stepped, is_in_future};
 use cairn_model::completeness::ClaimBounds;
@@ -17,11 +20,15 @@ use cairn_model::plan::Contact;
 use cairn_model::record::{Record, RecordKind};
 use prost::Message as _;
 
+use self::receipts::ReceiptStates;
+pub use self::receipts::iter_stateless_stations;
+use self::record::StationState;
 use super::horizons::{Horizon, HorizonLimits, Horizons, PerStation, WaitingState};
 use super::topology::Topology;
 use crate::context::Context;
-use crate::durability::archive::{Archive, HeaderLoss};
+use crate::durability::archive::{Archive, HeaderLoss, HeardSet, StateScope};
 use crate::services::{RecordChange, Services};
+use crate::status::HEALTH_PERIOD_MS;
 use crate::timer::Timer;
 
 /// The period of a station's states adds to the age of every claim. It is this fraction of a cycle, between the first two
@@ -42,48 +49,6 @@ const PASS_MARGIN_DIVISOR: i64 = 16;
 /// [`HorizonLimits::max_history_wait_ms`] is this fraction of a cycle.
 const HISTORY_WAIT_DIVISOR: i64 = 4;
 
-/// The body of [`RecordKind::STATION_STATE`].
-#[derive(Clone, PartialEq, prost::Message)]
-struct StationState {
-    /// By the author's clock.
-    #[prost(int64, tag = "1")]
-    signed_at: Timestamp,
-    /// How far the author's clock is ahead of most of its peers'. `None` if none has stated its clock.
-    #[prost(uint64, optional, tag = "13")]
-    clock_lead_ms: Option<u64>,
-    /// The state covers every payload that the author held this long before `signed_at`.
-    #[prost(uint64, tag = "2")]
-    lag_ms: u64,
-    /// By station: `signed_at` of the newest state that the author has of it. This state is later, whatever the clocks say.
-    #[prost(btree_map = "uint32, int64", tag = "3")]
-    echoes: BTreeMap<u32, Timestamp>,
-    /// See [`crate::headers::HeaderExchange::compute_rules_digest`].
-    #[prost(fixed64, tag = "4")]
-    rules_digest: u64,
-    #[prost(enumeration = "HeaderLoss", tag = "5")]
-    loss: i32,
-    /// See [`Horizons::confirm_repairs`].
-    #[prost(enumeration = "HeaderLoss", tag = "10")]
-    confirmed_loss: i32,
-    #[prost(bool, tag = "11")]
-    has_unindexed_packs: bool,
-    /// The stations to which open terrestrial links lead from the author, which is one of them.
-    #[prost(uint32, repeated, tag = "12")]
-    connected_stations: Vec<u32>,
-    /// The headers and summaries within the retention, which the ordinary exchange supplies.
-    #[prost(message, required, tag = "6")]
-    recent: EncodedAliasSet,
-    /// The other payloads of live streams.
-    #[prost(message, required, tag = "7")]
-    old: EncodedAliasSet,
-    /// No payload outside `recent` was captured later. `None` if there is none, in retired streams either.
-    #[prost(int64, optional, tag = "8")]
-    old_until: Option<Timestamp>,
-    /// See [`Archive::list_retired_rounds`]. Unless some station has no round, `recent` leaves out the retired streams.
-    #[prost(message, repeated, tag = "9")]
-    retired_rounds: Vec<PeerSummary>,
-}
-
 pub struct StateExchange {
     horizons: Horizons,
     /// The rules under which `horizons` and `excused` hold.
@@ -97,6 +62,10 @@ pub struct StateExchange {
     /// streams, and what the table has deleted, which the claims already exclude.
     excused: AliasSet,
     published_losses: Option<(HeaderLoss, HeaderLoss)>,
+    /// See [`StationState::heard_stations`].
+    published_heard: PerStation<NodeId>,
+    receipt_states: ReceiptStates,
+    receipt_timer: Timer,
     period_ms: i64,
     interval_ms: i64,
     publication_timer: Timer,
@@ -127,6 +96,37 @@ fn collect_listed(services: &Services) -> Option<AliasSet> {
     listed
 }
 
+/// Returns the time until which the plan explains that no later state of `station` than that of `state_at` has arrived. The
+/// next is signed within `interval_ms`. The terrestrial links that leave one of the `sides` are known to be cut.
+fn find_horizon(
+    context: &Context,
+    station: NodeId,
+    state_at: Timestamp,
+    interval_ms: i64,
+    sides: &[&[u32]],
+) -> Timestamp {
+    let departure = state_at + (context.cycle_ms() / PASS_MARGIN_DIVISOR).max(interval_ms);
+    let until = state_at + MAX_DELAY_CYCLES * context.cycle_ms();
+    let is_cut = |contact: &Contact| {
+        let ends = [contact.node_a, contact.node_b].map(|node| u32::from(node.0));
+        contact.start_at <= state_at
+            && contact.joins_stations(context.fleet())
+            && sides.iter().any(|side| side.contains(&ends[0]) != side.contains(&ends[1]))
+    };
+    let find_arrival = |is_relay: fn(Role) -> bool| {
+        let is_relay = |node| context.fleet().get_role(node).is_some_and(is_relay);
+        let is_usable = |contact: &Contact| is_relay(contact.node_a) && is_relay(contact.node_b) && !is_cut(contact);
+        *context
+            .config
+            .plan
+            .compute_arrivals_through(&[(station, departure)], until, is_usable)
+            .get(context.id().index())?
+    };
+    // Robots carry states only between stations that satellites do not serve.
+    let arrival = find_arrival(|role| role != Role::Robot).or_else(|| find_arrival(|_| true));
+    arrival.filter(|arrival| *arrival > departure).unwrap_or(state_at)
+}
+
 impl StateExchange {
     pub fn new(services: &Services) -> Self {
         let now = services.context.now;
@@ -138,6 +138,9 @@ impl StateExchange {
             connected_stations: Vec::new(),
             excused: AliasSet::new(),
             published_losses: None,
+            published_heard: PerStation::new(),
+            receipt_states: ReceiptStates::default(),
+            receipt_timer: Timer::default(),
             period_ms: MIN_PERIOD_MS,
             interval_ms: 0,
             publication_timer: Timer::default(),
@@ -200,8 +203,26 @@ impl StateExchange {
         let state_at = signed_at.min(context.now).saturating_sub_unsigned(state.lag_ms).max(0);
         let least_loss = if is_rolled_back(services, station) { HeaderLoss::All } else { HeaderLoss::None };
         let decode_loss = |loss| HeaderLoss::try_from(loss).unwrap_or(HeaderLoss::All).max(least_loss);
+        let sides = [&self.connected_stations[..], &state.connected_stations];
+        let is_connected = sides[0].contains(&station.0.into()) || sides[1].contains(&context.id().0.into());
+        let until =
+            if is_connected { state_at } else { find_horizon(context, station, state_at, 2 * self.period_ms, &sides) };
         let waiting = WaitingState {
-            horizon: Horizon { state_at, until: self.find_horizon(context, station, &state, state_at) },
+            horizon: Horizon { state_at, until },
+            is_connected,
+            manifest_number: state.manifest_number,
+            heard_set: HeardSet {
+                station: station.0.into(),
+                version: record.version,
+                heard_stations: state.heard_stations,
+            },
+            relayed_sets: state.relayed_sets,
+            scope: StateScope {
+                signed_at: state.signed_at,
+                covered_at: state.signed_at.saturating_sub_unsigned(state.lag_ms),
+                retired_item_count: state.retired_item_count,
+                rules_digest: state.rules_digest,
+            },
             loss: decode_loss(state.loss),
             confirmed_loss: decode_loss(state.confirmed_loss),
             has_unindexed_packs: state.has_unindexed_packs,
@@ -213,47 +234,35 @@ impl StateExchange {
         self.horizons.add_state(station, waiting, context.now);
     }
 
-    /// Returns the time until which the plan explains that no state of `station` later than `state` has arrived.
-    fn find_horizon(&self, context: &Context, station: NodeId, state: &StationState, state_at: Timestamp) -> Timestamp {
-        let sides = [&self.connected_stations, &state.connected_stations];
-        if sides[0].contains(&station.0.into()) || sides[1].contains(&context.id().0.into()) {
-            return state_at;
+    /// Adds the states that the [`receipts`] of stations of 0.4.0 stand for.
+    fn read_receipts(&mut self, archive: &Archive, services: &mut Services) {
+        if !self.receipt_timer.poll(services.context.now, self.period_ms) {
+            return;
         }
-        let departure = state_at + (context.cycle_ms() / PASS_MARGIN_DIVISOR).max(2 * self.period_ms);
-        let until = state_at + MAX_DELAY_CYCLES * context.cycle_ms();
-        let is_cut = |contact: &Contact| {
-            let ends = [contact.node_a, contact.node_b].map(|node| u32::from(node.0));
-            contact.start_at <= state_at
-                && contact.joins_stations(context.fleet())
-                && sides.iter().any(|side| side.contains(&ends[0]) != side.contains(&ends[1]))
-        };
-        let find_arrival = |is_relay: fn(Role) -> bool| {
-            let is_relay = |node| context.fleet().get_role(node).is_some_and(is_relay);
-            let is_usable =
-                |contact: &Contact| is_relay(contact.node_a) && is_relay(contact.node_b) && !is_cut(contact);
-            *context
-                .config
-                .plan
-                .compute_arrivals_through(&[(station, departure)], until, is_usable)
-                .get(context.id().index())?
-        };
-        // Robots carry states only between stations that satellites do not serve.
-        let arrival = find_arrival(|role| role != Role::Robot).or_else(|| find_arrival(|_| true));
-        arrival.filter(|arrival| *arrival > departure).unwrap_or(state_at)
+        for (station, state_at) in self.receipt_states.poll_times(services) {
+            let until = find_horizon(&services.context, station, state_at, HEALTH_PERIOD_MS, &[]);
+            if let Some(state) = receipts::build_state(archive, services, station, Horizon { state_at, until })
+                && !is_rolled_back(services, station)
+            {
+                self.horizons.add_state(station, state, services.context.now);
+            }
+        }
     }
 
     pub fn handle_tick(&mut self, archive: &mut Archive, services: &mut Services, topology: &Topology) {
         self.check_validity(archive, services);
+        self.read_receipts(archive, services);
         let (id, fleet) = (services.context.id(), services.context.fleet());
         self.horizons
             .set_stations(&PerStation::from_iter(fleet.iter_role(Role::Station).filter(|station| *station != id)));
         let connected = fleet.iter_role(Role::Station).filter(|it| *it == id || topology.is_connected(*it));
         self.connected_stations.clear();
         self.connected_stations.extend(connected.map(|station| u32::from(station.0)));
+        let slowest_period_ms = if self.receipt_states.has_unlinked_station() { HEALTH_PERIOD_MS } else { 0 };
         let limits = HorizonLimits {
             now: services.context.now,
             max_unheard_count: fleet.max_unheard_stations,
-            grace_ms: 2 * self.period_ms + MIN_PERIOD_MS,
+            grace_ms: 2 * self.period_ms + MIN_PERIOD_MS + slowest_period_ms,
             max_history_wait_ms: services.context.cycle_ms() / HISTORY_WAIT_DIVISOR,
         };
         if archive.poll_rollback() {
@@ -261,6 +270,7 @@ impl StateExchange {
         }
         self.update_excused(services);
         self.count_states(archive, services);
+        self.horizons.check_partners(id, archive.counted_states(), limits.now);
         let mut lost = archive.collect_lost();
         services.headers.remove_known(&mut lost);
         // Peers reveal a rollback, and the stations that an old manifest lacks.
@@ -280,7 +290,8 @@ impl StateExchange {
         services.headers.set_claim_bounds(bounds, self.horizons.list_unheard(id, loss, limits));
         self.request_lacking(services, lost, limits);
         if has_compared && !services.links.is_empty() {
-            self.publish_state(archive, services, loss);
+            let heard = self.horizons.list_heard(|station| topology.is_connected(station), limits);
+            self.publish_state(archive, services, loss, heard);
         }
     }
 
@@ -302,6 +313,7 @@ impl StateExchange {
         if !self.horizons.has_waiting_states() {
             return;
         }
+        self.horizons.excuse_retired(archive.counted_states(), services.context.cycle_ms());
         // A payload counts once the table has its header, or the claims exclude it.
         let uncopied = LazyCell::new(|| services.headers.collect_uncopied());
         let remove_known = |aliases: &mut AliasSet| {
@@ -317,7 +329,10 @@ impl StateExchange {
             self.excused.insert_all(&retired);
             is_resolved
         };
-        self.horizons.count_states(remove_known, services.context.now);
+        let manifest_number = services.context.fleet().manifest_number;
+        for state in self.horizons.count_states(remove_known, manifest_number, services.context.now) {
+            archive.record_counted_state(&state.heard_set, state.scope, &state.relayed_sets);
+        }
     }
 
     /// Asks one linked station at a time for the headers that do not arrive by themselves: old ones, and those that would
@@ -338,9 +353,18 @@ impl StateExchange {
         }
     }
 
-    fn publish_state(&mut self, archive: &Archive, services: &mut Services, loss: HeaderLoss) {
+    fn publish_state(
+        &mut self,
+        archive: &Archive,
+        services: &mut Services,
+        loss: HeaderLoss,
+        heard: PerStation<NodeId>,
+    ) {
         let (now, confirmed_loss) = (services.context.now, archive.get_header_loss().max(loss));
-        if self.published_losses.replace((loss, confirmed_loss)) != Some((loss, confirmed_loss)) {
+        if self.published_losses.replace((loss, confirmed_loss)) != Some((loss, confirmed_loss))
+            || self.published_heard != heard
+        {
+            self.published_heard.clone_from(&heard);
             self.expedite_publication();
         }
         if !self.publication_timer.poll(now, self.interval_ms) {
@@ -353,6 +377,8 @@ impl StateExchange {
             return self.expedite_publication();
         };
         self.echoes.retain(|station, _| services.context.fleet().get_role(NodeId(*station as u16)).is_some());
+        let (id, fleet) = (services.context.id(), services.context.fleet());
+        let unheard = fleet.iter_role(Role::Station).filter(|station| *station != id && !heard.contains(station));
         let state = StationState {
             signed_at: now,
             clock_lead_ms: services.clock.get_comparison().map(|comparison| comparison.difference_ms.max(0) as u64),
@@ -367,6 +393,10 @@ impl StateExchange {
             old: holdings.old.to_encoded(),
             old_until: holdings.old_until,
             retired_rounds,
+            retired_item_count: archive.count_retired_items(),
+            manifest_number: fleet.manifest_number,
+            heard_stations: heard.iter().map(|station| station.0.into()).collect(),
+            relayed_sets: unheard.map(|station| archive.counted_states().get_heard_set(station)).collect(),
         };
         let body = state.encode_to_vec();
         let min_period_ms = (services.context.cycle_ms() / PERIOD_DIVISOR).clamp(MIN_PERIOD_MS, SMALL_STATE_PERIOD_MS);

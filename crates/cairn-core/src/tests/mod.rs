@@ -15,6 +15,7 @@ mod peer_input;
 mod placement;
 mod planner;
 mod prediction;
+mod previous_release;
 mod protocol;
 mod recovery;
 mod relay;

@@ -162,6 +162,60 @@ fn stations_that_have_lost_their_disks_do_not_confirm_each_other() {
     }
 }
 
+/// The first two stations save hazards that the last never gets. The first then dies, and the second returns wiped.
+fn build_lost_pair() -> Scenario {
+    let scenario = build_fleet(3, &list_ring_links(3), 9000.0);
+    let scenario = cut_link(cut_link(scenario, 2, 0, 1500.0..3100.0), 2, 1, 1500.0..3100.0);
+    add_fault(
+        add_fault(scenario, get_station(0), 3000.0..7000.0, FaultKind::Kill),
+        get_station(1),
+        3000.0..3100.0,
+        FaultKind::Wipe,
+    )
+}
+
+#[test]
+fn wiped_station_is_not_repaired_by_one_that_was_cut_off_while_the_other_holder_ran() {
+    for restarted_station in [None, Some((2, 2500.0)), Some((2, 4000.0)), Some((1, 4000.0))] {
+        let mut scenario = build_lost_pair();
+        if let Some((station, start_s)) = restarted_station {
+            scenario = add_fault(scenario, get_station(station), start_s..start_s + 60.0, FaultKind::Kill);
+        }
+        let checks = Checks::simulate(&scenario, 0.0);
+        checks.assert_results(3000.0..7000.0, false);
+        checks.assert_results(8000.0..FOREVER, true);
+    }
+}
+
+#[test]
+fn second_wipe_does_not_forget_the_pair_that_ran_during_a_cut() {
+    let mut scenario = build_fleet(4, &[(0, 1), (1, 2), (1, 3), (2, 3)], 9000.0);
+    scenario = cut_link(cut_link(scenario, 1, 2, 1500.0..5000.0), 1, 3, 1500.0..5000.0);
+    scenario = add_fault(scenario, get_station(0), 3000.0..FOREVER, FaultKind::Kill);
+    scenario = add_fault(scenario, get_station(1), 3000.0..5000.0, FaultKind::Wipe);
+    scenario = add_fault(scenario, get_station(3), 3300.0..3400.0, FaultKind::Wipe);
+    Checks::simulate(&scenario, 0.0).assert_results(3000.0..FOREVER, false);
+}
+
+#[test]
+fn station_that_was_down_while_another_died_claims_after_its_wipe() {
+    for (dead_s, wiped_s) in [(1500.0, 2000.0), (2000.0, 1500.0)] {
+        let mut scenario =
+            add_fault(build_fleet(3, &list_ring_links(3), 6000.0), get_station(1), dead_s..FOREVER, FaultKind::Kill);
+        scenario = add_fault(scenario, get_station(2), wiped_s..3000.0, FaultKind::Wipe);
+        scenario = add_fault(scenario, get_station(0), 2500.0..2600.0, FaultKind::Kill);
+        Checks::simulate(&scenario, 0.0).assert_results(4000.0..FOREVER, true);
+    }
+}
+
+/// Pins a limit, which journal/wiped-holder-escapes-claim.md proves: the last station sees one dead station and one wipe.
+#[test]
+#[should_panic(expected = "omits the hazard of 1")]
+fn claim_omits_what_a_dead_station_saved_during_a_return_that_only_a_wiped_one_saw() {
+    let scenario = add_fault(build_lost_pair(), get_station(0), 1000.0..1600.0, FaultKind::Kill);
+    Checks::simulate(&scenario, 0.0);
+}
+
 #[test]
 fn full_station_keeps_claiming() {
     let mut scenario = build_fleet(3, &list_ring_links(3), 5000.0);
@@ -262,9 +316,7 @@ fn survivor_of_two_stations_claims_again_after_its_clock_has_stepped_back() {
     Checks::simulate(&scenario, 0.0).assert_results(1000.0..FOREVER, true);
 }
 
-/// An open bug: no state lists a retired stream, and a full station never takes the page after which the next is revived.
 #[test]
-#[should_panic(expected = "a full station that has every header lacks history")]
 fn full_station_keeps_claiming_after_streams_have_retired_without_it() {
     let mut scenario = build_fleet(3, &list_ring_links(3), 12_000.0);
     scenario.nodes[get_station(2).index()].storage_bytes = 20_000_000;

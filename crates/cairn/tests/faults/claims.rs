@@ -130,6 +130,27 @@ async fn cut_off_station_stops_claiming_and_gets_old_headers_first_at_its_return
     wait_for_new_claim(&fleet, last, &ids).await;
 }
 
+#[tokio::test]
+async fn station_that_was_cut_off_does_not_repair_a_wiped_holder_of_what_it_missed() {
+    let fleet = Fleet::start(build_separated_robots(3)).await;
+    let [scout, rover, _, first, second, last] = fleet.get_nodes();
+    rover.declare_intent().await;
+    wait_for_new_claim(&fleet, rover, &[]).await;
+    fleet.disconnect_peers(last, [first, second]);
+    let ids = scout.put_captures(0..3).await;
+    for station in [first, second] {
+        station.wait_until_stored(&ids).await;
+    }
+    [first, second].into_iter().for_each(|station| station.kill());
+    let killed_at = fleet.get_time();
+    restart_after_loss(second, DataLoss::Wipe).await;
+    fleet.connect_all();
+    assert_no_claim(rover, killed_at).await;
+    wait_for_unheard(last, &["station-0", "station-1"]).await;
+    first.start().await.unwrap();
+    wait_for_new_claim(&fleet, rover, &ids).await;
+}
+
 async fn check_two_losses_and_a_dead_holder(loss: DataLoss) {
     let fleet = Fleet::start(build_separated_robots(3)).await;
     let [scout, rover, satellite, holder, second, last] = fleet.get_nodes();

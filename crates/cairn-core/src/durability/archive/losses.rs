@@ -7,7 +7,7 @@ use cairn_model::claim::PeerSummary;
 use cairn_model::fleet::Role;
 
 use super::header_loss::{HeaderLoss, HeaderRepair};
-use super::{Archive, ArchiveChange};
+use super::{Archive, ArchiveChange, CountedStates, HeardSet, StateScope};
 use crate::context::Context;
 
 impl Archive {
@@ -38,6 +38,18 @@ impl Archive {
     pub fn limit_header_loss(&mut self, remaining: HeaderLoss) {
         if let Some(loss_id) = self.find_loss_id().filter(|_| remaining < self.get_header_loss()) {
             self.header_repair = Some(HeaderRepair { loss_id, remaining: remaining.into() });
+            self.changes.push(ArchiveChange::CommitNeeded);
+        }
+    }
+
+    pub fn counted_states(&self) -> &CountedStates {
+        &self.counted_states
+    }
+
+    /// Notes that the station has every header of a state, and therefore of the states whose sets that one relays.
+    pub fn record_counted_state(&mut self, heard_set: &HeardSet, scope: StateScope, relayed_sets: &[HeardSet]) {
+        let sets = relayed_sets.iter().map(|relayed| (relayed, None)).chain([(heard_set, Some(scope))]);
+        if sets.filter(|(set, scope)| self.counted_states.insert_state(set, *scope)).count() > 0 {
             self.changes.push(ArchiveChange::CommitNeeded);
         }
     }

@@ -219,7 +219,7 @@ fn restarted_station_without_observations_compares_through_a_robot_with_a_downlo
 #[test]
 fn robot_spends_over_a_hundredth_of_its_download_budget_only_on_awaited_receipts_that_fit() {
     assert_eq!(compare_through(create_limited_robot(120_000), false, |_| {}), (false, 0));
-    assert_eq!(compare_through(create_limited_robot(120_000), true, |_| {}).1, 1);
+    assert_eq!(compare_through(create_limited_robot(120_000), true, |_| {}).1, 2);
     assert_eq!(compare_through(create_limited_robot(1000), true, |_| {}), (true, 0));
 }
 
