@@ -46,6 +46,7 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [Headers ahead of payloads](header-exchange.md). Partly superseded by the next two.
 - [One robot's flood, corrections and old hazards](header-fairness.md)
 - [Claims through the horizon of all stations but one](claim-horizons.md)
+- [Claims during an upgrade from 0.4.0](claims-beside-previous-release.md)
 - [Compact headers](compact-headers.md)
 - [A station declines no header](station-declines-no-header.md)
 - [Retracted pending headers on every role](retracted-headers-on-every-role.md)
@@ -249,6 +250,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A station with a full table claimed a history without a hazard that it had declined](full-station-declines-pending-hazard.md)
 - [A full station lacked history although it had every header](full-station-lacks-history.md)
 - [Some observations never reached a station while another stayed full](full-station-starves-relays.md)
+- [A station that stayed full stopped robots, in two ways](full-station-lacks-history.md)
 - [A station with a full table claimed a history that it had deleted](full-station-table-hides-pending-hazard.md)
 - [A full table stored headers that its next write deleted](full-table-flips-headers.md)
 - [A correction that is dated in the future hid a hazard](future-correction-hides-hazard.md)
@@ -535,6 +537,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A watch without a cursor skipped changes when it was retried](watch-retry-skips-changes.md)
 - [A wiped station was taken for a new one](wipe-looks-like-new-station.md)
 - [A wipe in a fleet of two stations raised a false alert](wipe-raises-nothing-saved.md)
+- [A claim omitted a hazard whose holders were dead and wiped, or dead and new](wiped-holder-escapes-claim.md)
 - [Answers listed payloads as pending that were on board and stayed there](withholding-outlasts-shortfall.md)
 - [Two nodes with a working path never linked](working-path-never-links.md)
 - [A write error inside a payload was ignored](write-error-inside-payload.md)

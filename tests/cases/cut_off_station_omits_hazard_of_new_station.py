@@ -30,9 +30,15 @@ with Fleet(int(os.environ.get("BASE_PORT", 10560)), quotas, contacts, speed=20) 
     hole_id = fleet.put_observation("robot-0")
     require_setup(fleet.wait_until_saved("robot-0"), "a saved hole")
     answer = wait_for_claim(fleet.get_time() + 60)
-    isolated = (hole_id in list_ids(answer), answer["coverage"]["thaw_hole"]["unheard_stations"], answer["manifest_number"])
+    isolated = (
+        hole_id in list_ids(answer),
+        answer["coverage"]["thaw_hole"]["unheard_stations"],
+        answer["manifest_number"],
+    )
     fleet.unblock_link("station-1")
-    require_setup(fleet.wait_until(lambda: fleet.query_area("station-1")["manifest_number"] > old_number, 600), "the manifest")
+    require_setup(
+        fleet.wait_until(lambda: fleet.query_area("station-1")["manifest_number"] > old_number, 600), "the manifest"
+    )
     is_listed = hole_id in list_ids(wait_for_claim(fleet.get_time()))
 finish_case(
     isolated != (False, ["station-0"], old_number) or not is_listed,
