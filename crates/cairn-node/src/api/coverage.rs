@@ -32,6 +32,15 @@ pub fn add_known_items(
     })
 }
 
+/// Returns whether a summary is of the kinds of `filter`, and matches `area`.
+pub fn build_summary_filter(area: &QueryArea, filter: ScanFilter) -> impl FnMut(&Summary) -> bool {
+    let mut matcher = Matcher::new(area);
+    move |summary| {
+        filter.kinds.is_none_or(|kinds| kinds.contains(&summary.kind))
+            && matcher.match_footprint(summary.get_footprint(), Some(summary.cells.clone())).is_some()
+    }
+}
+
 /// Returns the summaries of the kinds of `filter` that match `area` and pass `is_accepted`.
 pub fn list_matching_summaries(
     store: &Store,
@@ -39,16 +48,19 @@ pub fn list_matching_summaries(
     filter: ScanFilter,
     is_accepted: impl Fn(&Summary) -> bool,
 ) -> Result<Vec<Summary>, StoreError> {
-    let (mut summaries, mut matcher) = (Vec::new(), Matcher::new(area));
+    let (mut summaries, mut is_match) = (Vec::new(), build_summary_filter(area, filter));
     store.visit_summaries(area.search_region(), |summary| {
-        if filter.kinds.is_none_or(|kinds| kinds.contains(&summary.kind))
-            && is_accepted(&summary)
-            && matcher.match_footprint(summary.get_footprint(), Some(summary.cells.clone())).is_some()
-        {
+        if is_accepted(&summary) && is_match(&summary) {
             summaries.push(summary);
         }
     })?;
     Ok(summaries)
+}
+
+/// Returns the id prefixes that those of `corrections` supersede which are effective at `now`.
+pub fn list_predecessors(corrections: &[StoredCorrection], now: Timestamp) -> impl Iterator<Item = u64> {
+    let effective = corrections.iter().filter(move |correction| correction.is_effective(now));
+    effective.map(|correction| correction.predecessor_prefix)
 }
 
 /// Adds the summaries to `known`, which has the items of a scan with `filter`. `corrections` are those of the items.
@@ -60,20 +72,25 @@ pub fn complete_known(
     corrections: Vec<StoredCorrection>,
     now: Timestamp,
 ) -> Result<(), StoreError> {
-    let list_predecessors = |corrections: Vec<StoredCorrection>| {
-        corrections
-            .into_iter()
-            .filter(|correction| correction.is_effective(now))
-            .map(|correction| correction.predecessor_prefix)
-    };
-    if known.supersede_ids(list_predecessors(corrections)) {
+    if known.supersede_ids(list_predecessors(&corrections, now)) {
         add_known_items(known, store, area, filter)?;
     }
     let summaries =
         list_matching_summaries(store, area, filter, |summary| known.accepts_summary(summary, filter.captured_since))?;
+    add_summaries(known, store, &summaries, filter, now)
+}
+
+/// `summaries` match the area, and `known` [accepts](KnownCoverage::accepts_summary) them.
+pub fn add_summaries(
+    known: &mut KnownCoverage,
+    store: &Store,
+    summaries: &[Summary],
+    filter: ScanFilter,
+    now: Timestamp,
+) -> Result<(), StoreError> {
     let corrections = store.find_corrections_by_prefix(summaries.iter().map(|summary| summary.id_prefix))?;
     // These ids differ from all that `known` has, so it keeps its items.
-    known.supersede_ids(list_predecessors(corrections));
+    known.supersede_ids(list_predecessors(&corrections, now));
     summaries.iter().for_each(|summary| known.add_summary(summary, filter.captured_since));
     Ok(())
 }
