@@ -3,8 +3,7 @@
 import itertools
 import json
 import sys
-import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from datetime import timedelta
 from pathlib import Path
 
@@ -24,7 +23,7 @@ from numpy.typing import NDArray
 from pyproj import CRS, Transformer
 from shapely.geometry import shape
 
-from support import FORMULA_ROBOT, START, Endpoint, wait_until
+from support import CAIRN, FORMULA_ROBOT, START, Endpoint, wait_until
 from terrain_support import ORIGIN, UTM_6N, compute_slopes_deg, create_heights, start_terrain_fleet, write_raster
 
 CAIRN_MAP = Path(sys.executable).with_name("cairn-map")
@@ -35,10 +34,6 @@ GAP = np.s_[150:170, 200:230]
 HOLE = (300, 100)
 TO_DEGREES = Transformer.from_crs(UTM_6N, "EPSG:4326", always_xy=True)
 LIMITS = {"max_age_s": 3600, "max_slope_deg": 5}
-
-
-class MissingTileError(AssertionError):
-    """The only failure that the open bug explains."""
 
 
 def locate_cell(row: float, column: float) -> tuple[float, float]:
@@ -164,21 +159,42 @@ def test_route_map_leaves_other_ground_unknown_and_has_a_hazard_beside_its_buffe
     assert cost_map.compute_share(UNKNOWN_COST) < 0.01
 
 
-@pytest.mark.xfail(raises=MissingTileError, strict=True, reason="scans are delivered by cells, not by footprints")
 def test_intent_brings_every_tile_that_the_map_needs(tmp_path: Path) -> None:
     with start_terrain_fleet(tmp_path) as endpoints:
         client = endpoints["rover"].create_client()
         ids = put_overlapping_scans(endpoints[FORMULA_ROBOT].create_client(), tmp_path / "scan.tif")
         client.put_intent("leg", area="alder", expected_at=START + timedelta(hours=1))
+        wait_until(lambda: ids <= {header.id for header in client.query_area("alder").observations})
 
-        def list_missing_ids() -> set[str]:
-            return ids - {header.id for header in client.query_area("alder", select="all").observations}
 
-        wait_until(lambda: list_missing_ids() != ids)
-        deadline_s = time.monotonic() + 15
-        wait_until(lambda: not list_missing_ids() or time.monotonic() > deadline_s)
-        if missing_ids := list_missing_ids():
-            raise MissingTileError(f"{len(missing_ids)} of {len(ids)} tiles have not arrived")
+def test_robot_lists_the_tiles_that_it_lacks_and_fetches_one_by_its_id(tmp_path: Path) -> None:
+    with start_terrain_fleet(tmp_path) as endpoints:
+        rover, client = endpoints["rover"], endpoints["rover"].create_client()
+        client.put_intent("leg", area="alder", kinds=["thaw_hole"], expected_at=START + timedelta(hours=1))
+        answer = client.query_area("alder", include=["missing", "cells"])
+        ids = put_overlapping_scans(endpoints[FORMULA_ROBOT].create_client(), tmp_path / "scan.tif")
+
+        def watch_until(is_met: Callable[[], bool]) -> None:
+            def watch_once() -> bool:
+                options = {"include": ["missing", "cells"], "cursor": answer.cursor, "timeout_s": 1}
+                answer.apply_changes(client.watch_area("alder", **options))
+                return is_met()
+
+            wait_until(watch_once)
+
+        watch_until(lambda: {scan.id for scan in answer.missing_scans} == {id[:16] for id in ids})
+        assert (answer.features, answer.pending) == ([], [])
+        scan = answer.missing_scans[0]
+        assert shape(scan.footprint).contains(shapely.Point(scan.lon, scan.lat))
+        assert scan.id in {cell.newest[scan.kind].missing_id for cell in answer.cells if scan.kind in cell.newest}
+        output = rover.run_command(CAIRN, "query", "--area", "alder", "--missing", "--cells").stdout
+        assert all(text in output for text in (scan.id, answer.cells[0].cell, "Missing: these scans"))
+
+        rover.run_command(CAIRN, "intent", "set", "tile", "--ids", scan.id, "--expected-at", "0s")
+        watch_until(lambda: bool(answer.features) and len(answer.missing_scans) == len(ids) - 1)
+        assert [header.id[:16] for header in answer.observations] == [scan.id]
+        assert answer.cells == client.query_area("alder", include=["cells"]).cells
+        assert len(client.query_area("alder", include=["missing"], limit=3).missing_scans) == 3
 
 
 def test_failed_check_writes_no_map_unless_overridden(fleet: dict[str, Endpoint], tmp_path: Path) -> None:

@@ -35,6 +35,8 @@ pub struct Tuning {
 
     /// The weight, in place of a chance of entry, of a redundant payload of a distinct kind in a declared or occupied area.
     pub redundant_demand: f32,
+    /// The same for a scan's part of a declared area that no better scan covers, if others beat it in all of its cells.
+    pub ground_demand: f32,
     /// The weight, in place of a chance of entry, of the distinct kinds in the area that a robot is in.
     pub occupied_demand: f32,
     /// Whether headers of distinct kinds travel ahead of their payloads.
@@ -65,6 +67,7 @@ impl Default for Tuning {
             use_tail_ranges: false,
             staging_replan_s: 45,
             redundant_demand: 0.005,
+            ground_demand: 0.005,
             occupied_demand: 0.04,
             use_headers: true,
             header_radius_m: 5000.0,

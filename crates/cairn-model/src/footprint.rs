@@ -2,8 +2,6 @@
 //!
 //! An observation *covers* the cell that contains its position, and every cell whose centre lies in its footprint.
 
-use std::hash::BuildHasher as _;
-use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
@@ -17,11 +15,6 @@ use crate::shape::{
 
 /// Headers travel to many robots, so an outline is small: this many vertices take 512 bytes.
 pub const MAX_OUTLINE_VERTEX_COUNT: usize = 64;
-
-/// A smaller footprint, in cells, often covers only one cell, which it then shares with a footprint beside it.
-const MAX_PATCH_CELL_COUNT: f64 = 1.5;
-/// Patches are compared on a grid of this many steps per cell edge: 9 m at resolution 10.
-const PATCH_STEPS_PER_EDGE: f64 = 8.0;
 
 const DISC_CODE: u8 = 0;
 const LINE_CODE: u8 = 1;
@@ -186,22 +179,6 @@ impl Footprint<'_> {
                 Polygon::new(path, paths.collect()).unsigned_area() * square_degree_m2
             }
         }
-    }
-
-    /// A *patch* is a footprint so small that another can beat it in all of its cells without covering its ground. Returns
-    /// a number that is equal for patches of the same ground, or `None` if this is not a patch.
-    pub fn compute_patch_id(&self, resolution: Resolution) -> Option<NonZeroU32> {
-        if self.estimate_area_m2() >= MAX_PATCH_CELL_COUNT * resolution.area_m2() {
-            return None;
-        }
-        let step_m = resolution.edge_length_m() / PATCH_STEPS_PER_EDGE;
-        let step_e7 = (step_m / METRES_PER_DEGREE * 1e7).ceil() as i32;
-        let round_vertex = |vertex: &Position| (vertex.lat_e7 / step_e7, vertex.lon_e7 / step_e7);
-        let (vertices, reach_m) = match self.outline {
-            Some(outline) => (outline.get_paths().iter().flatten().map(round_vertex).collect(), outline.get_reach_m()),
-            None => (vec![round_vertex(&self.position)], self.radius_m),
-        };
-        NonZeroU32::new(rustc_hash::FxBuildHasher.hash_one((vertices, (reach_m / step_m) as u32)) as u32 | 1)
     }
 
     /// Returns the cells that the observation covers. They count in its value and in an answer's coverage.

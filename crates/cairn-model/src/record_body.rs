@@ -115,7 +115,7 @@ pub struct PayloadRequest {
     pub named: EncodedAliasSet,
     #[prost(message, repeated, tag = "2")]
     pub areas: Vec<RequestedArea>,
-    /// The payloads of distinct kinds in `areas` that a robot holds.
+    /// The payloads in `areas` that a robot holds. Release 0.4.0 lists no scan of over 1.5 cells, and declines its offer.
     #[prost(message, required, tag = "3")]
     pub held: EncodedAliasSet,
 }

@@ -6,6 +6,8 @@ use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::grid::Region;
 use cairn_model::item::Item;
+use cairn_model::query_area::compute_search_region;
+use cairn_model::shape::Rasterizer;
 use rustc_hash::FxHashSet;
 
 use crate::error::Result;
@@ -40,14 +42,19 @@ impl Store {
         })
     }
 
-    /// Returns the items of `aliases`, and those of their kinds that share a cell with them. Returns `None` if either are
+    /// Returns the items of `aliases`, and those of their kinds that may share ground with them. Returns `None` if either are
     /// more than `max_count`.
     pub fn load_overlapping_items(&self, aliases: &AliasSet, max_count: usize) -> Result<Option<Vec<Arc<Item>>>> {
         if aliases.len() > max_count as u64 {
             return Ok(None);
         }
         let items = self.load_items(aliases)?;
-        let region: Region = items.iter().flat_map(|item| item.cells.iter()).collect();
+        let mut region = Region::default();
+        let mut rasterizer = Rasterizer::new(self.volume().get_fleet().model.resolution);
+        for item in &items {
+            region.insert_all(&compute_search_region(&item.get_footprint().to_shape(), &mut rasterizer));
+            region.insert_all(&item.cells.iter().collect());
+        }
         let kinds: FxHashSet<_> = items.iter().map(|item| item.kind).collect();
         let mut match_count = 0;
         let found = self.find_items(&region, |item| {

@@ -7,6 +7,7 @@
 //! | Named aliases | Exactly those | An immediate deadline |
 //! | Forecast | What improves on the robot's holdings | Marginal gain per byte |
 //! | Declared and occupied areas | Their other distinct payloads | A small share of their own value per byte |
+//! | Declared areas | The scans that add ground | The value of that ground per byte |
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use crate::context::Context;
 use crate::link::candidate::TransferCandidate;
 use crate::planner::demand::RobotDemand;
 use crate::planner::index::TileIndex;
-use crate::planner::requests::{RequestedItem, RequestedPayloads};
+use crate::planner::requests::{RequestedItem, RequestedPayloads, ScanRanking};
 use crate::planner::score::{compute_own_value, to_score};
 use crate::planner::selection::{HeldItems, SelectionBuilder};
 
@@ -126,6 +127,30 @@ impl DeliveryView<'_> {
     pub fn rank_redundant(&self, demand: &DecodedDemand) -> Vec<TransferCandidate> {
         let (Context { config, now, .. }, index) = (self.context, self.arrivals.unwrap_or(self.index));
         create_deliveries(&demand.request.rank_distinct(config, index, self.is_held, demand.encoded.min_score, *now))
+    }
+
+    /// Adds to `plan` the scans that add ground to the areas that `demand` requests. One that it has keeps the higher score.
+    /// See [`ScanRanking::unmapped_factor`].
+    pub fn merge_scans(
+        &self,
+        plan: &mut Vec<TransferCandidate>,
+        demand: &DecodedDemand,
+        elapsed_s: f32,
+        unmapped_factor: f32,
+    ) {
+        let Context { config, now, .. } = self.context;
+        let ranking = ScanRanking {
+            arrivals: self.arrivals,
+            forecast: Some((&demand.forecast, elapsed_s)),
+            unmapped_factor,
+            ..ScanRanking::new(config, self.index, demand.encoded.min_score, *now)
+        };
+        let ranked = ranking.rank_scans(&demand.request, self.is_held);
+        let scores: FxHashMap<_, _> = ranked.iter().map(|requested| (requested.item.alias, requested.score)).collect();
+        for TransferCandidate { item, priority, .. } in plan.iter_mut().filter(|_| !scores.is_empty()) {
+            priority.score = scores.get(&item.alias).map_or(priority.score, |score| score.max(priority.score));
+        }
+        self.append_unplanned(plan, &create_deliveries(&ranked));
     }
 
     /// Appends to `plan` the first of `ranked` that neither it nor the peer has, up to the volume of the pass.

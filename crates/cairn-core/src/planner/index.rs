@@ -1,10 +1,10 @@
 //! The planner's candidates, by tile.
 
 mod candidate;
+mod scans;
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
-use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use cairn_model::Timestamp;
@@ -18,6 +18,8 @@ use rustc_hash::FxHashMap;
 
 pub use self::candidate::Candidate;
 use self::candidate::{CandidateList, Scoring};
+use self::scans::{ScanIndex, ScanOrder};
+pub use self::scans::{VisibleScan, iter_touched_tiles};
 use super::level::LevelScale;
 use crate::timer::Timer;
 
@@ -34,24 +36,11 @@ pub fn iter_tiles(item: &Item) -> impl Iterator<Item = Tile> {
     item.cells.iter_tiles().map(|(tile, _)| tile)
 }
 
-/// The most valuable of each set of patches that have the same [`Candidate::get_patch_key`].
-pub struct BestPatches(FxHashMap<(usize, NonZeroU32), (i32, Alias)>);
-
-impl BestPatches {
-    pub fn new<'a>(candidates: impl Iterator<Item = &'a Candidate>, fleet: &Fleet) -> Self {
-        let mut ranks = FxHashMap::default();
-        for candidate in candidates {
-            let Some(patch_key) = candidate.get_patch_key(fleet) else { continue };
-            let rank = (candidate.key, candidate.alias());
-            ranks.entry(patch_key).and_modify(|best| *best = rank.max(*best)).or_insert(rank);
-        }
-        Self(ranks)
-    }
-
-    /// Returns false only for a patch whose ground a better patch describes.
-    pub fn accepts(&self, candidate: &Candidate, fleet: &Fleet) -> bool {
-        let best = candidate.get_patch_key(fleet).and_then(|patch_key| self.0.get(&patch_key));
-        best.is_none_or(|(_, alias)| *alias == candidate.alias())
+/// Returns the capture time by which `item` ranks. `now` is that of [`TileIndex`].
+fn get_ranked_time(model: &ValueModel, item: &Item, now: Option<Timestamp>) -> Timestamp {
+    match now.filter(|now| is_in_future(item.captured_at, *now)).zip(model.get_kind(item.kind)) {
+        Some((now, kind)) => now.saturating_sub((FUTURE_AGE_HALF_LIVES * kind.half_life_s * 1000.0) as i64),
+        None => item.captured_at,
     }
 }
 
@@ -59,7 +48,7 @@ impl BestPatches {
 struct TileCandidates {
     /// Not empty.
     candidates: CandidateList,
-    /// The candidates that others beat in every cell, and that a request by area still selects. Most tiles have none.
+    /// The distinct candidates that others beat in every cell, which a request by area still selects. Most tiles have none.
     dominated: Option<Box<CandidateList>>,
     pruned_length: usize,
 }
@@ -103,6 +92,7 @@ pub enum TimeChange {
 pub struct TileIndex {
     tiles: FxHashMap<Tile, TileCandidates>,
     candidate_count: usize,
+    scans: ScanIndex,
     /// Counts the insertions and the calls that remove.
     generation: u64,
     /// Set by the first insertion.
@@ -166,6 +156,7 @@ impl TileIndex {
         if !self.collapse_timer.poll(now, period_ms) {
             return;
         }
+        self.scans.clear_results();
         let future_tiles: BTreeSet<_> = self.future_items.values().flat_map(|item| iter_tiles(item)).collect();
         for (_, entry) in self.tiles.iter_mut().filter(|(tile, _)| !future_tiles.contains(tile)) {
             entry.candidates.collapse_if_unused();
@@ -188,11 +179,24 @@ impl TileIndex {
         self.tiles.get(&tile).map(|entry| entry.candidates.read(tile, get_scoring(&self.scoring))).unwrap_or_default()
     }
 
-    /// Returns [`Self::get_candidates`], and the dominated candidates that a request by area selects.
+    /// Returns [`Self::get_candidates`], and the dominated candidates that are distinct.
     pub fn iter_all_candidates(&self, tile: Tile) -> impl Iterator<Item = &Candidate> {
         let dominated = self.tiles.get(&tile).and_then(|entry| entry.dominated.as_ref());
         let dominated = dominated.map(|dominated| dominated.expand(tile, get_scoring(&self.scoring)));
         self.get_candidates(tile).iter().chain(dominated.unwrap_or_default())
+    }
+
+    /// Returns the items of kinds that are not distinct which touch `tile`. Some that others hide are left out.
+    pub fn get_scans(&self, tile: Tile) -> &[Arc<Item>] {
+        self.scans.get_items(tile)
+    }
+
+    /// Returns those of [`Self::get_scans`] that have ground of which they are the most valuable.
+    pub fn get_visible_scans(&self, tile: Tile) -> &[VisibleScan] {
+        if self.scoring.is_none() {
+            return &[];
+        }
+        self.scans.get_visible(tile, ScanOrder { scoring: get_scoring(&self.scoring), now: self.now })
     }
 
     /// Returns the tiles in ascending order.
@@ -208,15 +212,13 @@ impl TileIndex {
 
     pub fn insert(&mut self, item: &Arc<Item>, fleet: &Fleet) {
         self.generation += 1;
-        let future_as_of = self.now.filter(|now| is_in_future(item.captured_at, *now));
-        if future_as_of.is_some() {
+        if self.now.is_some_and(|now| is_in_future(item.captured_at, now)) {
             self.future_items.insert((item.captured_at, item.alias), item.clone());
         }
         // An item that is retracted, superseded, or of an unknown kind, has no value.
         let has_value = !fleet.retractions.contains(item) && !self.superseded.contains(item.alias);
         let Some(kind) = fleet.model.get_kind(item.kind).filter(|_| has_value) else { return };
-        let future_age_ms = (FUTURE_AGE_HALF_LIVES * kind.half_life_s * 1000.0) as i64;
-        let ranked_at = future_as_of.map_or(item.captured_at, |now| now.saturating_sub(future_age_ms));
+        let ranked_at = get_ranked_time(&fleet.model, item, self.now);
         if self.scoring.as_ref().is_none_or(|stored| stored.model.kinds.len() < fleet.model.kinds.len()) {
             // Temporary indexes are frequent, so the retracted ids, which may be thousands, are not copied.
             let Retractions { unconfirmed_sources, stream_sources, .. } = &fleet.retractions;
@@ -229,6 +231,9 @@ impl TileIndex {
                 Some(StoredScoring { created_at: fleet.created_at, model: fleet.model.clone(), retractions });
         }
         let scoring = get_scoring(&self.scoring);
+        if !kind.is_distinct {
+            self.scans.insert(item, ScanOrder { scoring, now: self.now });
+        }
         for tile in iter_tiles(item) {
             let entry = self.tiles.entry(tile).or_default();
             let length = entry.candidates.len();
@@ -240,8 +245,7 @@ impl TileIndex {
                 let mut dominated = remove_dominated(tile, candidates);
                 entry.pruned_length = candidates.len();
                 self.candidate_count -= dominated.len();
-                let best = BestPatches::new(candidates.iter().chain(&dominated), fleet);
-                dominated.retain(|candidate| candidate.is_requestable(fleet) && best.accepts(candidate, fleet));
+                dominated.retain(|candidate| candidate.is_distinct(fleet));
                 self.candidate_count += dominated.len();
                 let dominated_list = entry.dominated.get_or_insert_default();
                 if !self.future_items.is_empty() {
@@ -261,6 +265,7 @@ impl TileIndex {
         for item in items {
             self.future_items.remove(&(item.captured_at, item.alias));
         }
+        self.scans.remove(items, &aliases);
         for tile in items.iter().flat_map(|item| iter_tiles(item)).collect::<BTreeSet<_>>() {
             let Some(entry) = self.tiles.get_mut(&tile) else { continue };
             self.candidate_count -=
@@ -272,6 +277,13 @@ impl TileIndex {
     }
 
     pub fn retain(&mut self, mut is_retained: impl FnMut(&Candidate) -> bool) {
+        self.scans.retain(|item, tile| {
+            is_retained(&ScanOrder { scoring: get_scoring(&self.scoring), now: self.now }.create_candidate(item, tile))
+        });
+        self.retain_candidates(is_retained);
+    }
+
+    fn retain_candidates(&mut self, mut is_retained: impl FnMut(&Candidate) -> bool) {
         self.generation += 1;
         self.tiles.retain(|tile, entry| {
             self.candidate_count -= entry.retain(*tile, get_scoring(&self.scoring), &mut is_retained);
@@ -284,7 +296,7 @@ impl TileIndex {
         let get_level = |candidate: &Candidate| usize::from(scale.to_level(candidate.kind_index(), candidate.key));
         let mut counts = [0; 256];
         if self.candidate_count > max_count {
-            self.retain(|candidate| {
+            self.retain_candidates(|candidate| {
                 counts[get_level(candidate)] += 1;
                 true
             });

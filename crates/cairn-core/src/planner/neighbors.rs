@@ -16,11 +16,14 @@ use super::demand::{RobotDemand, limit_tiles};
 use super::holdings::{encode_block, encode_holdings, raise_levels};
 use super::index::TileIndex;
 use super::level::LevelScale;
+use super::requests::RequestedPayloads;
 
 /// Further targets gain nothing measurable, and two lose 0.006 of recall in an outage: see journal/control-bytes.md.
 const MAX_TARGET_COUNT: usize = 4;
 /// Bounds the message at about 70 KB for three kinds, and a neighbour's work.
 const MAX_TILE_COUNT: usize = 64;
+/// A larger request for scans is left out. It lists about 16,000 that the robot or the satellite has.
+const MAX_REQUEST_BYTES: usize = 32 * 1024;
 /// One demand goes to at most this many neighbours, so the work per pass does not grow with the density of robots.
 pub const MAX_NEIGHBOR_COUNT: usize = 8;
 
@@ -63,8 +66,14 @@ impl UnmetDemand {
             (tile, encode_block(&levels_by_kind, mask, precisions[&tile]))
         }));
         let forecast = Forecast { targets, holdings }.encode_to_vec().into();
-        let demand = Demand { issued_at: now, min_score: demand.min_score, forecast, ..Demand::default() };
-        Some(Self { tiles: cells.tiles.into_keys().collect(), demand })
+        let tiles = Vec::from_iter(cells.tiles.into_keys());
+        let request = RequestedPayloads::decode(demand.payload_request.clone());
+        let request = request.select_unmet_scans(&tiles, &fleet.model, cache);
+        let encoded = (!request.is_empty()).then(|| request.encode().encode_to_vec());
+        let payload_request = encoded.filter(|bytes| bytes.len() <= MAX_REQUEST_BYTES).unwrap_or_default().into();
+        let demand =
+            Demand { issued_at: now, min_score: demand.min_score, forecast, payload_request, ..Demand::default() };
+        Some(Self { tiles, demand })
     }
 
     pub fn get_demand(&self) -> &Demand {

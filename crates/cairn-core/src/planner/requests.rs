@@ -1,9 +1,11 @@
 //! Payloads that a node asks for whatever they add to its others: those that its intents name, and the distinct ones of
-//! the areas that it has declared or is in.
+//! the areas that it has declared or is in, and the scans that add ground to its declared areas.
 //!
 //! A forecast says how good the best observation of each cell is, so it cannot ask for a second thaw hole in a cell.
 //! A [`PayloadRequest`] lists the robot's distinct payloads by alias, so a sender can offer exactly the others.
-//! The same holds for *patches*, scans so small that several lie side by side in one cell.
+//! The same holds for a scan that others beat in its cells without covering its ground.
+
+mod scans;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,7 +20,8 @@ use cairn_model::record_body::{EncodedTile, PayloadRequest, RequestedArea};
 use cairn_model::value::{GainRule, KindSet};
 use prost::Message as _;
 
-use super::index::{BestPatches, Candidate, TileIndex};
+pub use self::scans::ScanRanking;
+use super::index::{Candidate, TileIndex};
 use super::level::{LevelScale, get_level_values};
 use super::score::to_score;
 use crate::config::NodeConfig;
@@ -27,8 +30,6 @@ use crate::driver::Intent;
 
 /// Bounds the size of a request, and the work that it causes: 20,000 km² at resolution 10.
 pub const MAX_REQUESTED_TILE_COUNT: usize = 4096;
-/// The gain of a patch whose cells are beaten, relative to a distinct item of its value. Others may cover its ground too.
-const PATCH_SHARE: f32 = 0.125;
 /// The redundant payloads of one source together count as at most this many of the most valuable that cover one cell.
 const MAX_SOURCE_PAYLOAD_COUNT: f32 = 8.0;
 /// A smaller payload counts as this large in its source's share, because its offer and its write cost as much.
@@ -51,6 +52,13 @@ pub struct RequestedItem<'a> {
     /// Copies from `item`, which is seldom in the processor's cache.
     source: NodeId,
     size_bytes: u32,
+}
+
+impl<'a> RequestedItem<'a> {
+    fn new(candidate: &'a Candidate, gain: f32) -> Self {
+        let (source, size_bytes) = (candidate.alias().stream.source(), candidate.size_bytes);
+        Self { item: &candidate.item, gain, score: to_score(gain, size_bytes), source, size_bytes }
+    }
 }
 
 /// Sorts `items` by score, after limiting each score to a fixed gain divided by the bytes of its source's items up to
@@ -145,13 +153,14 @@ impl RequestedPayloads {
     /// Notes what the requester has: `held` is all of it, and `index` its items.
     pub fn set_holdings(&mut self, held: &AliasSet, index: &TileIndex, fleet: &Fleet) {
         self.named = self.named.difference(held);
-        self.held = self.iter_matches(index, fleet).map(|(candidate, _)| candidate.alias()).collect();
+        let distinct = self.iter_matches(index, fleet).map(|(candidate, _)| candidate.alias());
+        self.held = distinct.chain(self.iter_scans(index)).collect();
     }
 
-    /// Returns the distinct items and patches in the requested cells, once per tile, with the number of those cells there.
+    /// Returns the distinct items in the requested cells, once per tile, with the number of those cells there.
     fn iter_matches<'a>(&self, index: &'a TileIndex, fleet: &Fleet) -> impl Iterator<Item = (&'a Candidate, usize)> {
         self.tiles.iter().flat_map(move |(tile, entries)| {
-            let distinct = index.iter_all_candidates(*tile).filter(|candidate| candidate.is_requestable(fleet));
+            let distinct = index.iter_all_candidates(*tile).filter(|candidate| candidate.is_distinct(fleet));
             distinct.filter_map(move |candidate| {
                 let masks = entries.iter().filter(|(_, kinds)| kinds.contains_index(candidate.kind_index()));
                 let is_requested = |offset: &&u16| masks.clone().any(|(mask, _)| mask.contains(**offset));
@@ -166,7 +175,7 @@ impl RequestedPayloads {
         })
     }
 
-    /// Returns the distinct items and patches of `index` in the requested areas that the requester lacks, best first,
+    /// Returns the distinct items of `index` in the requested areas that the requester lacks, best first,
     /// with the gain that they keep however redundant they are. It omits those that score `min_score` or less.
     pub fn rank_distinct<'a>(
         &self,
@@ -179,17 +188,13 @@ impl RequestedPayloads {
         let kinds = &config.fleet.model.kinds;
         let scale = LevelScale::new(&config.fleet, now);
         let mut gains = Vec::new();
-        let matches = Vec::from_iter(self.iter_matches(index, &config.fleet));
-        let best = BestPatches::new(matches.iter().map(|(candidate, _)| *candidate), &config.fleet);
-        for (candidate, cell_count) in matches {
+        for (candidate, cell_count) in self.iter_matches(index, &config.fleet) {
             let kind = &kinds[candidate.kind_index()];
             let level = scale.to_level(candidate.kind_index(), candidate.key);
             let value = kind.weight as f32 * get_level_values()[usize::from(level)];
-            let share = if candidate.is_distinct(&config.fleet) { 1.0 } else { PATCH_SHARE };
             let gain = GainRule::DISTINCT.compute_gain(value, value) * cell_count as f32;
-            let gain = gain * share * config.tuning.redundant_demand;
+            let gain = gain * config.tuning.redundant_demand;
             if (candidate.spans_tiles() || to_score(gain, candidate.size_bytes) > min_score)
-                && best.accepts(candidate, &config.fleet)
                 && !self.held.contains(candidate.alias())
                 && !is_excluded(candidate.alias())
             {
@@ -198,9 +203,7 @@ impl RequestedPayloads {
         }
         gains.sort_unstable_by_key(|(candidate, _)| candidate.alias());
         let merge_tiles = |entries: &[(&'a Candidate, f32)]| {
-            let (candidate, gain) = (entries[0].0, entries.iter().map(|(_, gain)| gain).sum());
-            let (source, size_bytes) = (candidate.alias().stream.source(), candidate.size_bytes);
-            RequestedItem { item: &candidate.item, gain, score: to_score(gain, size_bytes), source, size_bytes }
+            RequestedItem::new(entries[0].0, entries.iter().map(|(_, gain)| gain).sum())
         };
         let mut ranked: Vec<_> =
             gains.chunk_by(|left, right| left.0.alias() == right.0.alias()).map(merge_tiles).collect();
@@ -209,13 +212,13 @@ impl RequestedPayloads {
         ranked
     }
 
-    /// Returns whether `item` is of a requested kind and covers a requested cell.
+    /// Returns whether `item` is of a requested kind and touches a requested cell.
     pub fn covers_item(&self, item: &Item) -> bool {
         let covers_cell = |(tile, cells): (Tile, CellMask)| {
             self.tiles.get(&tile).into_iter().flatten().any(|(mask, kinds)| {
                 kinds.contains(item.kind) && mask.0.iter().zip(cells.0).any(|(left, right)| left & right != 0)
             })
         };
-        item.cells.iter_tiles().any(covers_cell)
+        item.get_touched_cells().iter_tiles().any(covers_cell)
     }
 }

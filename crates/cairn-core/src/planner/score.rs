@@ -2,7 +2,7 @@
 
 use cairn_model::Timestamp;
 use cairn_model::item::Item;
-use cairn_model::value::{Kind, ValueModel};
+use cairn_model::value::{Kind, MAX_WEIGHT, ValueModel};
 
 use crate::config::NodeConfig;
 use crate::contacts::get_link_bytes;
@@ -20,6 +20,15 @@ pub fn compute_priority(model: &ValueModel, kind: &Kind, importance: f32) -> f32
     let max_weight = model.kinds.iter().map(|kind| kind.weight).fold(f64::MIN_POSITIVE, f64::max);
     let severity = (kind.weight / max_weight) as f32 * importance;
     1.0 + (HAZARD_PRIORITY - 1.0) * (severity / HAZARD_SEVERITY).min(1.0).powi(8)
+}
+
+/// Returns the factor that gives the heaviest kind of scan the gain of a hazard. A robot cannot drive on ground of which it has
+/// no scan, whereas it can avoid a hazard by its header alone. See journal/map-before-hazard-payloads.md.
+pub fn compute_unmapped_factor(model: &ValueModel) -> f32 {
+    let find_max_weight = |is_counted: fn(&&Kind) -> bool| {
+        model.kinds.iter().filter(is_counted).map(|kind| kind.weight).fold(f64::MIN_POSITIVE, f64::max)
+    };
+    HAZARD_PRIORITY * (find_max_weight(|_| true) / find_max_weight(|kind| !kind.is_distinct)).min(MAX_WEIGHT) as f32
 }
 
 /// Returns whether `item` has the full priority of a hazard.

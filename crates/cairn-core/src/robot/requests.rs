@@ -9,10 +9,11 @@ use cairn_model::value::KindSet;
 use prost::Message as _;
 use rustc_hash::FxHashSet;
 
+use crate::context::Context;
 use crate::headers::HeaderInterest;
 use crate::intents::Intents;
 use crate::planner::demand::Target;
-use crate::planner::requests::RequestedPayloads;
+use crate::planner::requests::{RequestedPayloads, ScanRanking};
 use crate::planner::retention::Gains;
 use crate::planner::strategy::get_strategy;
 use crate::planner::timing::EntryTiming;
@@ -21,6 +22,9 @@ use crate::services::Services;
 
 /// A delivery counts for an occupied area if it arrives within about this time.
 const EXPECTED_STAY_S: f32 = 3600.0;
+/// In the cache, the visible ground of a scan in a declared area has about the weight of the next intent. Otherwise a full
+/// robot would evict the only scan of its route for ground that it may never enter.
+const DECLARED_GROUND_WEIGHT: f32 = 0.2;
 /// This many of the likeliest predicted areas get headers of any age, as a declared one does.
 const HISTORY_AREA_COUNT: usize = 2;
 /// While no station is in reach, or satellites keep too few headers, a robot requests this radius and its whole forecast.
@@ -77,11 +81,20 @@ pub fn encode_payload_request(services: &Services, intents: &Intents) -> Bytes {
     if request.is_empty() { Bytes::new() } else { request.encode().encode_to_vec().into() }
 }
 
-/// Raises the `gains` by which the cache is evicted to what the robot's own request gives each payload.
+/// Raises the `gains` by which the cache is evicted to what the robot's own request gives each payload. It also keeps
+/// the scans of the areas that it is in, because a client withdraws an intent on entering.
 pub fn raise_requested_gains(services: &Services, intents: &Intents, gains: &mut Gains) {
-    let context = &services.context;
+    let (Context { config, now, .. }, index) = (&services.context, services.inventory.index());
     let request = build_payload_request(services, intents);
-    for requested in request.rank_distinct(&context.config, services.inventory.index(), |_| false, 0.0, context.now) {
+    let mut occupied = RequestedPayloads::default();
+    if get_strategy(config.policy).ranks_by_marginal_gain() {
+        list_occupied_areas(services, intents).iter().for_each(|area| occupied.add_region(&area.region, KindSet::ALL));
+    }
+    let ranking = ScanRanking::new(config, index, 0.0, *now);
+    let requested = (request.rank_distinct(config, index, |_| false, 0.0, *now).into_iter())
+        .chain(ScanRanking { ground_weight: DECLARED_GROUND_WEIGHT, ..ranking }.rank_scans(&request, |_| false))
+        .chain(ranking.rank_scans(&occupied, |_| false));
+    for requested in requested {
         let gain = gains.entry(requested.item.alias).or_default();
         *gain = requested.gain.max(*gain);
     }

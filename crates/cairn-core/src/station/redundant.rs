@@ -1,4 +1,4 @@
-//! The redundant payloads that a station loads onto a satellite for the declared and occupied areas of its coming robots.
+//! The payloads that add no cell, which a station loads onto a satellite for the declared and occupied areas of its robots.
 //!
 //! Ranking them reads the request of every such robot. They leave only where nothing better waits, so a busy link omits
 //! those that score far below its plan, and keeps the ranking through several plans. See journal/control-bytes.md.
@@ -15,7 +15,7 @@ use crate::link::candidate::TransferCandidate;
 use crate::link::connection::Link;
 use crate::link::plan_timer::BUSY_PERIOD_MS;
 use crate::planner::index::TileIndex;
-use crate::planner::requests::RequestedPayloads;
+use crate::planner::requests::{RequestedPayloads, ScanRanking};
 use crate::records::table::RecordTable;
 use crate::timer::Timer;
 
@@ -78,13 +78,11 @@ impl RedundantLoads {
             let demands = Vec::from_iter(robots.into_iter().filter_map(|robot| records.get_demand(robot)));
             let rank_demand = |demand: &&Demand| {
                 let request = RequestedPayloads::decode(demand.payload_request.clone());
-                request.rank_distinct(
-                    &context.config,
-                    index,
-                    is_held,
-                    demand.min_score.max(ranking.min_score),
-                    context.now,
-                )
+                let (config, min_score) = (&context.config, demand.min_score.max(ranking.min_score));
+                let distinct = request.rank_distinct(config, index, is_held, min_score, context.now);
+                distinct
+                    .into_iter()
+                    .chain(ScanRanking::new(config, index, min_score, context.now).rank_scans(&request, is_held))
             };
             let job_length = demands.len().div_ceil(MAX_JOB_COUNT).max(MIN_JOB_REQUEST_COUNT);
             let ranked = context

@@ -1,6 +1,7 @@
 mod captures;
 mod last_copies;
 mod relays;
+mod scans;
 mod staging;
 
 use cairn_model::fleet::NodeId;

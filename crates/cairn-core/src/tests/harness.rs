@@ -62,6 +62,8 @@ pub struct Harness {
     pub close_reason: Option<String>,
     pub entries: BTreeMap<Bytes, Bytes>,
     pub held: AliasSet,
+    /// Every payload that a transaction has deleted.
+    pub deleted: AliasSet,
     custody: AliasSet,
     /// In ascending order of their numbers.
     pub retired: Vec<RetiredStream>,
@@ -84,6 +86,7 @@ impl Harness {
             close_reason: None,
             entries: BTreeMap::new(),
             held: AliasSet::new(),
+            deleted: AliasSet::new(),
             custody: AliasSet::new(),
             retired: Vec::new(),
             config,
@@ -133,6 +136,7 @@ impl Harness {
                         self.entries.remove(&key);
                         self.entries.extend(value.map(|value| (key, value)));
                     }
+                    self.deleted.insert_all(&transaction.deletions);
                     self.custody.remove_all(&transaction.to_cache);
                     self.custody.insert_all(&transaction.to_custody);
                     self.retired.retain(|row| !transaction.revived.contains(&row.stream));

@@ -150,33 +150,6 @@ fn pruning_keeps_the_best_and_the_cheapest_item_of_a_cell() {
 }
 
 #[test]
-fn request_selects_the_best_scan_of_each_part_of_a_cell() {
-    let mut fleet = create_fleet();
-    Arc::make_mut(&mut fleet).model.kinds[0].is_distinct = false;
-    let config = create_config(STATION, fleet);
-    // Scan 0 is wide, and beats the 300 patches of its cell. Those are of three spots, and later ones are better.
-    let mut scans = vec![(0.0, 0.0, 1.0, 100)];
-    scans.extend((0..300).map(|index| (0.0, 0.0, 0.1 + 0.002 * index as f32, 100)));
-    scans.push((0.0, 0.0, 0.9, 100));
-    let mut items = create_scans(&scans);
-    for (index, item) in (0..).zip(&mut items[1..=300]) {
-        let position = create_position(f64::from(index % 3) * 30.0, 0.0);
-        *item = Arc::new(Item { position, radius_m: 15.0, ..Item::clone(item) });
-    }
-    for index in [0, 301] {
-        Arc::make_mut(&mut items[index]).radius_m = 100.0;
-    }
-    let mut request = RequestedPayloads::default();
-    request.add_region(&items[0].cells.iter().collect(), cairn_model::value::KindSet::ALL);
-    let held = [&items[0], &items[300]];
-    request.set_holdings(&AliasSet::new(), &TileIndex::from_items(held, &config.fleet), &config.fleet);
-    let index = TileIndex::from_items(&items, &config.fleet);
-    let ranked = request.rank_distinct(&config, &index, |_| false, 0.0, START);
-    let aliases: AliasSet = ranked.iter().map(|requested| requested.item.alias).collect();
-    assert_eq!(aliases, [298, 299].map(create_alias).into_iter().collect());
-}
-
-#[test]
 fn candidate_keeps_the_alias_and_the_cells_of_its_item() {
     let (fleet, scan) = (create_fleet(), create_scans(&[(0.0, 0.0, 0.5, 1)]).remove(0));
     let (tile, alias) = (scan.cells.iter().next().unwrap().split().0, create_alias(SEQUENCE_LIMIT - 1));

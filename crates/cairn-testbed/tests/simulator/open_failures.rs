@@ -44,7 +44,6 @@ fn saved_observations_reach_every_running_station_after_permanent_faults() {
 }
 
 #[test]
-#[should_panic(expected = "an intent is starved")]
 fn intent_is_served_after_permanent_faults() {
     let violation = find_violation("starved-intents", "intent starved while the archive could serve it");
     assert!(violation.is_none(), "an intent is starved: {violation:?}");

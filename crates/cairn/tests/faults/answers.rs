@@ -1,4 +1,4 @@
-//! What a robot's answer has of other robots' observations. A test with `should_panic` shows an open bug.
+//! What a robot's answer has of other robots' observations.
 
 use cairn_client::{Answer, PutParameters, QueryRequest};
 use cairn_model::fleet::Role;
@@ -30,7 +30,7 @@ async fn a_correction_far_from_its_predecessor_marks_it_on_other_robots() {
 }
 
 /// Returns a fleet of three robots, a satellite and two stations, in which [`KIND`] is not distinct.
-async fn start_scan_fleet() -> Fleet {
+pub async fn start_scan_fleet() -> Fleet {
     let mut scenario = build_scenario(3, 1, 2);
     scenario.settings.model.kinds[0].is_distinct = false;
     Fleet::start(scenario).await
@@ -223,15 +223,14 @@ async fn an_intent_for_a_named_area_brings_the_wide_scans_at_its_edge() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the robot has not got the line")]
 async fn an_intent_brings_a_line_that_covers_no_cell_near_its_ground() {
     let fleet = start_scan_fleet().await;
     let [scout, rover] = fleet.get_nodes();
     rover.declare_intent().await;
     put_line_scan(scout, 16, [[-150.4, 68.095], [-150.19, 68.095]]).await;
-    fleet.wait_until_drained().await;
-    rover.wait_until_stored(&scout.put_captures(0..1).await).await;
-    assert_eq!(rover.query_ids().await.len(), 2, "the robot has not got the line");
+    // This one cuts a corner of the area, and has both ends outside.
+    put_line_scan(scout, 17, [[-150.25, 68.07], [-150.12, 68.12]]).await;
+    wait_until("the robot has both lines", async || rover.query_ids().await.len() == 2).await;
 }
 
 #[tokio::test]

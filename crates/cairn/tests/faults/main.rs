@@ -15,4 +15,5 @@ mod links;
 mod reports;
 mod robots;
 mod satellites;
+mod scans;
 mod stations;

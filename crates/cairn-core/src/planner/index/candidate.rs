@@ -1,7 +1,6 @@
 //! One item as a candidate in one tile, and lists of candidates that shrink while nothing reads them.
 
 use std::borrow::Cow;
-use std::num::NonZeroU32;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -23,7 +22,6 @@ const OFFSET_BITS: u32 = 9;
 const SPANS_TILES: u64 = 1 << 63;
 const SEQUENCE_BITS: u32 = SEQUENCE_LIMIT.ilog2();
 const IS_CORRECTION: u8 = 0x80;
-const IS_PATCH: u8 = 0x40;
 /// The key of a revoked robot's unconfirmed item. It has the lowest level, so the item is sent last, makes no other
 /// redundant, and is evicted first.
 const UNCONFIRMED_KEY: i32 = i32::MIN;
@@ -78,8 +76,7 @@ impl Candidate {
         let offsets = item.cells.list_offsets(tile);
         let inline_offsets = if offsets.len() <= INLINE_CELL_COUNT { &offsets[..] } else { &[] };
         let cells = inline_offsets.iter().rfold(0, |cells, offset| cells << OFFSET_BITS | u64::from(offset + 1));
-        let patch_id = item.get_footprint().compute_patch_id(scoring.model.resolution);
-        let flags = if item.is_correction { IS_CORRECTION } else { 0 } | patch_id.map_or(0, |_| IS_PATCH);
+        let flags = if item.is_correction { IS_CORRECTION } else { 0 };
         let is_unconfirmed = scoring.retractions.is_unconfirmed(item.id_prefix, item.alias.stream);
         debug_assert!(item.alias.sequence < SEQUENCE_LIMIT, "alias {} exceeds {SEQUENCE_LIMIT}", item.alias);
         Self {
@@ -101,13 +98,13 @@ impl Candidate {
         Alias { stream: self.stream, sequence: self.sequence_and_kind % SEQUENCE_LIMIT }
     }
 
-    /// Returns the kind's index, plus [`IS_CORRECTION`] if the item supersedes others, plus [`IS_PATCH`] if it has a `patch_id`.
+    /// Returns the kind's index, plus [`IS_CORRECTION`] if the item supersedes others.
     fn get_flagged_kind(&self) -> u8 {
         (self.sequence_and_kind >> SEQUENCE_BITS) as u8
     }
 
     pub fn kind_index(&self) -> usize {
-        usize::from(self.get_flagged_kind() & !(IS_CORRECTION | IS_PATCH))
+        usize::from(self.get_flagged_kind() & !IS_CORRECTION)
     }
 
     /// As [`cairn_model::value::ValueModel::get_gain_rule`], without reading the item.
@@ -117,22 +114,7 @@ impl Candidate {
 
     /// Candidates make each other redundant only if this is equal.
     pub(super) fn get_dominance_group(&self) -> u8 {
-        self.get_flagged_kind() & !IS_PATCH
-    }
-
-    /// Returns whether a request by area selects it even if others beat it in every cell.
-    pub fn is_requestable(&self, fleet: &Fleet) -> bool {
-        self.get_flagged_kind() & IS_PATCH != 0 || self.is_distinct(fleet)
-    }
-
-    /// Returns the kind's index and the `patch_id`, if it is a patch that a better one of the same ground makes redundant.
-    pub fn get_patch_key(&self, fleet: &Fleet) -> Option<(usize, NonZeroU32)> {
-        let is_patch = self.get_flagged_kind() & IS_PATCH != 0 && !self.is_distinct(fleet);
-        if is_patch {
-            Some((self.kind_index(), self.item.get_footprint().compute_patch_id(fleet.model.resolution)?))
-        } else {
-            None
-        }
+        self.get_flagged_kind()
     }
 
     pub fn spans_tiles(&self) -> bool {
@@ -162,7 +144,7 @@ impl Candidate {
 
 /// Grows `list` to the allocator's next size class, of which there are four per doubling. A node has thousands of these
 /// lists, so doubling would waste much memory.
-fn append_values<T>(list: &mut Vec<T>, values: impl IntoIterator<Item = T, IntoIter: ExactSizeIterator>) {
+pub(super) fn append_values<T>(list: &mut Vec<T>, values: impl IntoIterator<Item = T, IntoIter: ExactSizeIterator>) {
     let values = values.into_iter();
     if list.capacity() - list.len() < values.len() {
         let min_bytes = (list.len() + values.len() + 3) * size_of::<T>();
