@@ -4,8 +4,14 @@
 //! 1. [`crate::Node::poll_beam`] decides which transfers start, in place of `poll_transfers`. It starts the first payload
 //!    of each link at once, and of the others only as many as keep the beam busy, highest priority first.
 //! 2. At each tick, [`BeamDivider`] divides the beam's bytes between the links' lanes. It needs no [`crate::Node`].
+//!
+//! A driver that can multicast names the robots that hear it in a [`GroupBacklog`]. The node then starts a delivery once for
+//! all of them that have granted it. No control message differs, and repairing each receiver's losses is the driver's job.
+
+use std::cmp::Reverse;
 
 use cairn_model::fleet::NodeId;
+use cairn_model::transfer::Priority;
 
 use crate::driver::Transfer;
 use crate::lanes::LaneBytes;
@@ -31,13 +37,26 @@ pub fn compute_ack_interval_ms(link_count: usize, rate: f64) -> f64 {
     (link_count as f64 * ACK_BYTES / (ACK_SHARE * rate)).clamp(MIN_ACK_INTERVAL_MS, MAX_ACK_INTERVAL_MS)
 }
 
-/// The order in which started transfers get the beam's bytes, lowest first.
+/// The order in which started transfers get the beam's bytes, lowest first: by priority, and then in the order polled.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Turn(pub u64);
+pub struct Turn {
+    /// `None` if the links get equal shares.
+    priority: Option<Reverse<Priority>>,
+    number: u64,
+}
 
 impl Turn {
     /// That of each link's first payload. These share the beam equally, so that all of them begin soon (promise 4).
-    pub const FIRST: Self = Self(0);
+    pub const FIRST: Self = Self { priority: None, number: 0 };
+
+    pub(crate) fn new(priority: Option<Priority>, number: u64) -> Self {
+        Self { priority: priority.map(Reverse), number }
+    }
+
+    /// Identifies a transmission other than a first payload, until the node restarts.
+    pub fn number(self) -> u64 {
+        self.number
+    }
 }
 
 /// The payload bytes that the driver has polled for one link, and not yet put on the wire.
@@ -49,6 +68,37 @@ pub struct LinkBacklog {
     pub rate: f64,
 }
 
+/// A linked robot that has the group's key and no download budget.
+#[derive(Clone, Copy, Debug)]
+pub struct GroupMember {
+    pub peer: NodeId,
+    /// The share of the group's recent datagrams that it has received: above 0, and at most 1.
+    pub reception_share: f32,
+}
+
+/// The state of a beam's multicast group. Its bytes take part in [`BeamDivider`] as one more request.
+#[derive(Clone, Copy, Debug)]
+pub struct GroupBacklog<'a> {
+    /// Sorted by peer.
+    pub members: &'a [GroupMember],
+    /// The bytes of multicasts that are polled and not yet on the wire, with their known repairs.
+    pub unsent_bytes: u64,
+}
+
+/// Returns how many further symbols of an erasure code a multicast should send to its group: each is expected to help more
+/// than one receiver. The rest goes by unicast. `needs` has the symbols that each receiver lacks, and its reception share.
+pub fn count_repair_symbols(needs: impl Iterator<Item = (f64, f64)>) -> f64 {
+    let heard = needs.filter(|(_, share)| *share > 0.0);
+    let mut counts = Vec::from_iter(heard.map(|(missing_count, share)| (missing_count / share, share)));
+    counts.sort_by(|left, right| right.0.total_cmp(&left.0));
+    let mut total_share = 0.0;
+    let last_helped = counts.into_iter().find(|(_, share)| {
+        total_share += share;
+        total_share > 1.0
+    });
+    last_helped.map_or(0.0, |(count, _)| count)
+}
+
 /// The argument of [`crate::Node::poll_beam`].
 #[derive(Clone, Copy, Debug)]
 pub struct BeamBacklog<'a> {
@@ -58,9 +108,20 @@ pub struct BeamBacklog<'a> {
     pub horizon_ms: f64,
     /// The links that have unsent payload bytes or are stalled, sorted by peer.
     pub links: &'a [LinkBacklog],
+    /// `None` unless the beam and the driver can multicast.
+    pub group: Option<GroupBacklog<'a>>,
+}
+
+impl BeamBacklog<'_> {
+    pub(crate) fn find_link(&self, peer: NodeId) -> Option<&LinkBacklog> {
+        Some(&self.links[self.links.binary_search_by_key(&peer, |link| link.peer).ok()?])
+    }
 }
 
 /// A transfer that [`crate::Node::poll_beam`] has started. Each link sends its transfers in the order polled.
+///
+/// Consecutive ones with the same turn, other than [`Turn::FIRST`], are one multicast: the same range of one payload, for
+/// members of the group. It waits for no link's earlier transfers.
 #[derive(Clone, Debug)]
 pub struct BeamTransfer {
     pub peer: NodeId,
@@ -75,7 +136,7 @@ pub struct BeamRequest {
     pub waiting: LaneBytes,
     /// What the link's own rate and congestion window allow in this tick.
     pub capacity_bytes: f64,
-    /// That of the link's oldest unsent transfer, if it has one.
+    /// The lowest among the link's unsent transfers: one that waits behind another lends it its turn.
     pub turn: Turn,
     /// The result of [`BeamDivider::divide_bytes`].
     pub allowed: LaneBytes,

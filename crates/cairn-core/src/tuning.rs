@@ -29,6 +29,9 @@ pub struct Tuning {
     /// backlogged uplink. It is off because neither satellite can then deliver that item, and its ranges may reach
     /// different stations. Turn it on for saturated uplinks and connected stations: see journal/transport.md.
     pub use_tail_ranges: bool,
+    /// Whether the losses of a multicast are repaired by further symbols of an erasure code, before any unicast. Repair by
+    /// unicast alone needs no decoder, and delivers less wherever several robots hear poorly: see journal/multicast.md.
+    pub use_coded_repair: bool,
 
     /// The least time between two plans of a station's link to a satellite that is passing robots.
     pub staging_replan_s: u32,
@@ -65,6 +68,7 @@ impl Default for Tuning {
             download_allowance_share: 0.11,
             neighbor_allowance_share: 0.02,
             use_tail_ranges: false,
+            use_coded_repair: true,
             staging_replan_s: 45,
             redundant_demand: 0.005,
             ground_demand: 0.005,

@@ -295,7 +295,7 @@ impl Driver {
         let mut links = Vec::from_iter(self.links.values().filter(|link| link.is_on_beam()).filter_map(get_backlog));
         links.sort_unstable_by_key(|link| link.peer);
         let (backlog, mut transfers) =
-            (BeamBacklog { rate: to_node_rate(beam_rate), horizon_ms, links: &links }, vec![]);
+            (BeamBacklog { rate: to_node_rate(beam_rate), horizon_ms, links: &links, group: None }, vec![]);
         let has_grants = self.node.poll_beam(self.handle.now(), &backlog, &mut transfers);
         self.handle.reporter.log_events(transfers.iter().map(|it| build_polled_event(it.peer, &it.transfer)));
         for BeamTransfer { peer, transfer, turn } in transfers {

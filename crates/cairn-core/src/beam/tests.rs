@@ -7,7 +7,7 @@ fn create_request(peer: u16, [urgent, bulk, payload]: [f64; 3], turn: u64) -> Be
         peer: NodeId(peer),
         waiting: LaneBytes { urgent, bulk, payload },
         capacity_bytes: 4.0 * PACKET_BYTES,
-        turn: Turn(turn),
+        turn: Turn::new(None, turn),
         allowed: LaneBytes::default(),
     }
 }

@@ -132,7 +132,10 @@ impl Deliveries {
             false if is_ending || !has_elapsed(context.now, link.opened_at(), IDLE_BATCH_MS) => 0,
             false => IDLE_BATCH_MS,
         };
-        if has_elapsed(context.now, arrived_at, batch_ms)
+        // The batches of all members of a multicast group end together, so that a payload is sent once for all of them.
+        let is_aligned = link.budget().takes_multicast() && batch_ms > 0;
+        let batch_start_at = if is_aligned { arrived_at - arrived_at.rem_euclid(batch_ms) } else { arrived_at };
+        if has_elapsed(context.now, batch_start_at, batch_ms)
             && let Some(arrivals) = self.arrivals.remove(&link.peer())
         {
             let arrivals = TileIndex::from_items(&arrivals.items, context.fleet());

@@ -5,11 +5,16 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use cairn_model::Timestamp;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::CHUNK_BYTES;
-use cairn_model::transfer::Priority;
+use cairn_model::transfer::{Deadline, Priority};
 use rustc_hash::FxHashMap;
 
+use super::multicast::{
+    JointRanking, Receiver, compute_joint_score, estimate_redundancy_factor, is_overrated, select_receivers,
+};
+use super::queue::DeliveryKey;
 use super::table::LinkTable;
 use crate::beam::{BeamBacklog, BeamTransfer, Turn};
 use crate::context::Context;
@@ -52,8 +57,20 @@ impl EqualShares {
 
 #[derive(Default)]
 pub struct BeamScheduler {
-    last_turn: Turn,
+    turn_count: u64,
     equal_shares: EqualShares,
+    joint_ranking: JointRanking,
+}
+
+/// What becomes of the highest bid.
+enum Decision {
+    Unicast,
+    /// The receivers of a delivery, and the symbols that they are expected to need per source symbol.
+    Multicast(DeliveryKey, Vec<Receiver>, f32),
+    /// Its priority was too high, and has been corrected.
+    Rescored,
+    /// The grants of further receivers are on their way.
+    Postponed,
 }
 
 impl BeamScheduler {
@@ -66,14 +83,80 @@ impl BeamScheduler {
         is_needed: impl Fn(&Transfer) -> bool,
         transfers: &mut Vec<BeamTransfer>,
     ) -> bool {
-        let now = context.now;
-        let to_horizon_bytes = |rate: f64| (rate * backlog.horizon_ms) as u64;
-        let busy_bytes: u64 = backlog.links.iter().map(|link| link.unsent_bytes.min(to_horizon_bytes(link.rate))).sum();
-        let mut credit_bytes = to_horizon_bytes(backlog.rate).max(1).saturating_sub(busy_bytes);
+        let (now, has_equal_shares) = (context.now, !get_strategy(context.config.policy).ranks_beam());
+        let backlog = &BeamBacklog { group: backlog.group.filter(|_| !has_equal_shares), ..*backlog };
+        let mut credit_bytes = compute_credit_bytes(backlog);
+        let (mut bids, has_grants) = self.collect_bids(links, backlog, credit_bytes > 0, now);
+        while let Some(mut bid) = bids.pop().filter(|bid| bid.is_first_payload || credit_bytes > 0) {
+            let peer = bid.peer.0;
+            // The head of the queue may no longer be needed or fit in the pass, or may have left in a multicast.
+            let is_current =
+                links[peer].scheduler_mut().prune_grants(now, bid.unsent_bytes, &is_needed) == Some(bid.priority);
+            match if is_current { self.decide_bid(context, links, backlog, &bid) } else { Decision::Rescored } {
+                Decision::Unicast => {
+                    // The rest of a first payload competes by its priority, so that a long one of little value delays nobody.
+                    let max_bytes = if bid.is_first_payload { CHUNK_BYTES } else { u32::MAX };
+                    let started = links[peer].scheduler_mut().start_on_beam(now, bid.unsent_bytes, max_bytes);
+                    let Some(transfer) = started else { continue };
+                    let size_bytes = transfer.range.len() as u64;
+                    credit_bytes =
+                        credit_bytes.saturating_sub(size_bytes.min(bid.horizon_bytes.saturating_sub(bid.unsent_bytes)));
+                    bid.unsent_bytes += size_bytes;
+                    if has_equal_shares && !bid.is_first_payload {
+                        self.equal_shares.record_transfer(peer, size_bytes);
+                    }
+                    let priority = (!has_equal_shares).then_some(bid.priority);
+                    let turn =
+                        if std::mem::take(&mut bid.is_first_payload) { Turn::FIRST } else { self.take_turn(priority) };
+                    transfers.push(BeamTransfer { peer, transfer, turn });
+                }
+                Decision::Multicast(key, receivers, redundancy_factor) => {
+                    credit_bytes = credit_bytes.saturating_sub(key.get_bytes().into());
+                    let turn = self.take_turn(Some(bid.priority));
+                    transfers.extend(receivers.into_iter().filter_map(|receiver @ Receiver { peer, .. }| {
+                        let redundancy_factor = redundancy_factor + receiver.compute_missing_share(redundancy_factor);
+                        let mut transfer = links[peer].scheduler_mut().start_multicast(now, key, redundancy_factor)?;
+                        if transfer.priority != bid.priority {
+                            (transfer.priority, transfer.ranked_at) = (bid.priority, now);
+                        }
+                        Some(BeamTransfer { peer, transfer, turn })
+                    }));
+                }
+                Decision::Rescored => {}
+                Decision::Postponed => continue,
+            }
+            if let Some(priority) = links[peer].queue().get_sendable_priority(now)
+                && bid.unsent_bytes < bid.horizon_bytes
+            {
+                bids.push(Bid { priority, share_bytes: Reverse(self.equal_shares.get_count(peer)), ..bid });
+            }
+        }
+        // A delivery that rises above its link's grants blocks them until it is offered, which precedes the next poll.
+        match backlog.group {
+            Some(group) if has_grants => self.joint_ranking.rank_deliveries(links, backlog, group, now),
+            _ => self.joint_ranking.clear_audiences(),
+        }
+        has_grants
+    }
+
+    fn take_turn(&mut self, priority: Option<Priority>) -> Turn {
+        self.turn_count += 1;
+        Turn::new(priority, self.turn_count)
+    }
+
+    /// Returns the bids of the links that can take a transfer, and whether any link has a grant. Without `has_credit`, only
+    /// first payloads bid.
+    fn collect_bids(
+        &self,
+        links: &mut LinkTable,
+        backlog: &BeamBacklog,
+        has_credit: bool,
+        now: Timestamp,
+    ) -> (BinaryHeap<Bid>, bool) {
         let (mut bids, mut drained_peers, mut has_grants) = (Vec::new(), Vec::new(), false);
         for link in links.iter_role(Role::Robot).filter(|link| !link.scheduler().is_idle()) {
             let (peer, is_first_payload) = (link.peer(), !link.scheduler().has_sent_payload());
-            if credit_bytes == 0 && !is_first_payload {
+            if !has_credit && !is_first_payload {
                 has_grants = true;
                 continue;
             }
@@ -82,43 +165,67 @@ impl BeamScheduler {
                 continue;
             };
             has_grants = true;
-            let (unsent_bytes, horizon_bytes) = match backlog.links.binary_search_by_key(&peer, |link| link.peer) {
-                Ok(index) => (backlog.links[index].unsent_bytes, to_horizon_bytes(backlog.links[index].rate)),
-                Err(_) => (0, to_horizon_bytes(link.budget().get_rate()).max(1)),
+            let (unsent_bytes, horizon_bytes) = match backlog.find_link(peer) {
+                Some(link) => (link.unsent_bytes, to_horizon_bytes(backlog, link.rate)),
+                None => (0, to_horizon_bytes(backlog, link.budget().get_rate())),
             };
-            if unsent_bytes < horizon_bytes {
+            // Higher turns can stall a link's unsent transfers, unless the one that waits behind them lends them its own.
+            let lends_turn = horizon_bytes > 0 && link.scheduler().outranks_unsent(priority);
+            if unsent_bytes < horizon_bytes || lends_turn {
                 let (share_bytes, peer) = (Reverse(self.equal_shares.get_count(peer)), Reverse(peer));
                 bids.push(Bid { is_first_payload, share_bytes, priority, peer, unsent_bytes, horizon_bytes });
             }
         }
         drained_peers.into_iter().for_each(|peer| links[peer].scheduler_mut().set_idle());
+        (bids.into(), has_grants)
+    }
 
-        let has_equal_shares = !get_strategy(context.config.policy).ranks_beam();
-        let mut bids = BinaryHeap::from(bids);
-        while let Some(mut bid) = bids.pop().filter(|bid| bid.is_first_payload || credit_bytes > 0) {
-            let peer = bid.peer.0;
-            let scheduler = links[peer].scheduler_mut();
-            // The head of the queue may no longer be needed, or fit in the pass.
-            if scheduler.prune_grants(now, bid.unsent_bytes, &is_needed) == Some(bid.priority) {
-                // The rest of a first payload competes by its priority, so that a long one of little value delays nobody.
-                let max_bytes = if bid.is_first_payload { CHUNK_BYTES } else { u32::MAX };
-                let Some(transfer) = scheduler.start_on_beam(now, bid.unsent_bytes, max_bytes) else { continue };
-                let size_bytes = transfer.range.len() as u64;
-                credit_bytes = credit_bytes.saturating_sub(size_bytes.min(bid.horizon_bytes - bid.unsent_bytes));
-                bid.unsent_bytes += size_bytes;
-                if has_equal_shares && !bid.is_first_payload {
-                    self.equal_shares.record_transfer(peer, size_bytes);
-                }
-                self.last_turn.0 += 1;
-                let turn = if std::mem::take(&mut bid.is_first_payload) { Turn::FIRST } else { self.last_turn };
-                transfers.push(BeamTransfer { peer, transfer, turn });
+    /// A joint score is an upper bound: receivers may since have gone, been served, or not have granted. So it is computed
+    /// again from those that would really get the payload, and the bid wins only if that confirms it.
+    fn decide_bid(&self, context: &Context, links: &mut LinkTable, backlog: &BeamBacklog, bid: &Bid) -> Decision {
+        let (now, is_coded) = (context.now, context.tuning().use_coded_repair);
+        let (leader, score) = (bid.peer.0, bid.priority.score);
+        let Some(key) = links[leader].queue().get_next_delivery().filter(|_| !bid.is_first_payload) else {
+            return Decision::Unicast;
+        };
+        let mut receivers = self.joint_ranking.list_receivers(links, backlog, leader, key, now);
+        let (own_score, joint_score) = (receivers[0].score, compute_joint_score(&receivers));
+        if is_overrated(score, joint_score) {
+            if links[leader].queue().is_next_fresh(now) && self.joint_ranking.awaits_replies(links, key, now) {
+                return Decision::Postponed;
             }
-            if let Some(priority) = scheduler.queue().get_sendable_priority(now)
-                && bid.unsent_bytes < bid.horizon_bytes
-            {
-                bids.push(Bid { priority, share_bytes: Reverse(self.equal_shares.get_count(peer)), ..bid });
+            for receiver in receivers {
+                links[receiver.peer].scheduler_mut().set_granted_score(key, joint_score, now);
+            }
+            return Decision::Rescored;
+        }
+        if receivers.len() == 1 {
+            return Decision::Unicast;
+        }
+        let has_own_claim = bid.priority.deadline != Deadline::None || !is_overrated(score, own_score);
+        let price = self.joint_ranking.price().min(joint_score);
+        select_receivers(&mut receivers, has_own_claim.then_some(leader), price, is_coded);
+        match receivers[..] {
+            [_, _, ..] => {
+                let redundancy_factor = estimate_redundancy_factor(&receivers, is_coded);
+                Decision::Multicast(key, receivers, redundancy_factor)
+            }
+            [only] if only.peer == leader => Decision::Unicast,
+            _ => {
+                links[leader].scheduler_mut().set_granted_score(key, own_score, now);
+                Decision::Rescored
             }
         }
-        has_grants
     }
+}
+
+fn to_horizon_bytes(backlog: &BeamBacklog, rate: f64) -> u64 {
+    (rate * backlog.horizon_ms).ceil() as u64
+}
+
+/// Returns the bytes by which the started transfers fall short of filling the beam until the horizon.
+fn compute_credit_bytes(backlog: &BeamBacklog) -> u64 {
+    let link_bytes = backlog.links.iter().map(|link| link.unsent_bytes.min(to_horizon_bytes(backlog, link.rate)));
+    let group_bytes = backlog.group.map_or(0, |group| group.unsent_bytes);
+    to_horizon_bytes(backlog, backlog.rate).saturating_sub(link_bytes.sum::<u64>() + group_bytes)
 }

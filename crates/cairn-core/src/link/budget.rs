@@ -46,6 +46,11 @@ const MAX_TRANSFER_SHARE: f64 = 0.125;
 /// The same between stations. A longer transfer would outlast its grant, or never finish between frequent restarts.
 const MAX_TERRESTRIAL_TRANSFER_MS: f64 = 30_000.0;
 
+/// A link that takes multicasts leaves the rest of its contact's volume to messages and unforeseen repairs.
+const MULTICAST_VOLUME_SHARE: f64 = 0.9;
+/// Repairs for other receivers seldom make a multicast longer than this many times its size.
+const MAX_REDUNDANCY_FACTOR: u64 = 3;
+
 /// Returns the time from an offer to its reply while both directions are full.
 fn estimate_reply_delay_ms(contact: &Contact) -> f64 {
     let rates_bps = [contact.rate_ab_bps, contact.rate_ba_bps].into_iter().filter(|rate_bps| *rate_bps > 0);
@@ -97,6 +102,12 @@ pub struct LinkBudget {
     is_sending: bool,
     /// When the driver will have sent all that it has polled.
     drained_at: Timestamp,
+    created_at: Timestamp,
+    /// The link bytes that a beam has started for this link since then, and the part of them that was multicast.
+    beam_bytes: u64,
+    multicast_bytes: u64,
+    /// The rate at which multicasts can use the link's grants, or zero.
+    multicast_rate: f64,
 }
 
 impl LinkBudget {
@@ -135,6 +146,10 @@ impl LinkBudget {
             busy_period: None,
             is_sending: false,
             drained_at: now,
+            created_at: now,
+            beam_bytes: 0,
+            multicast_bytes: 0,
+            multicast_rate: 0.0,
         }
     }
 
@@ -206,7 +221,49 @@ impl LinkBudget {
     pub fn get_remaining_bytes(&self, now: Timestamp) -> u64 {
         // A robot raises the share of a half-duplex direction that has something to send.
         let rate = self.get_rate() / self.air_time_share * self.air_time_share.max(0.95);
-        self.end_at.map_or(u64::MAX, |end_at| ((end_at - now - END_MARGIN_MS) as f64 * rate) as u64)
+        let Some(end_at) = self.end_at else { return u64::MAX };
+        let remaining_bytes = ((end_at - now - END_MARGIN_MS) as f64 * rate) as u64;
+        if self.multicast_bytes == 0 {
+            return remaining_bytes;
+        }
+        remaining_bytes.min(self.compute_multicast_volume(end_at).saturating_sub(self.beam_bytes))
+    }
+
+    fn compute_multicast_volume(&self, until: Timestamp) -> u64 {
+        (MULTICAST_VOLUME_SHARE * self.get_rate() * until.saturating_sub(self.created_at) as f64) as u64
+    }
+
+    /// Returns whether the link may take a multicast, which is faster than its own rate. That rate bounds what it takes over
+    /// the whole contact, and half of the remaining time stays free for payloads that have yet to arrive.
+    pub fn can_exceed_rate(&self, now: Timestamp) -> bool {
+        let lead_ms = self.end_at.map_or(0, |end_at| end_at.saturating_sub(now).min(MAX_PLANNING_MS) / 2);
+        self.beam_bytes < self.compute_multicast_volume(now.saturating_add(lead_ms))
+    }
+
+    /// Returns whether the rest of the contact has the time and the volume for a multicast of `size_bytes` and its repairs.
+    pub fn fits_multicast(&self, now: Timestamp, size_bytes: u32) -> bool {
+        let max_bytes = self.beam_bytes + MAX_REDUNDANCY_FACTOR * u64::from(size_bytes);
+        u64::from(size_bytes) < self.get_remaining_bytes(now)
+            && self.end_at.is_none_or(|end_at| max_bytes < self.compute_multicast_volume(end_at))
+    }
+
+    pub fn takes_multicast(&self) -> bool {
+        self.multicast_rate > 0.0
+    }
+
+    pub fn is_on_beam(&self) -> bool {
+        self.beam_bytes > 0
+    }
+
+    pub fn set_multicast_rate(&mut self, rate: f64) {
+        self.multicast_rate = rate;
+    }
+
+    /// Notes a transfer that a beam has started. The wait for a beam says nothing of the link's own rate, so that is not measured.
+    pub fn record_beam_transfer(&mut self, now: Timestamp, unsent_bytes: u64, link_bytes: u64, is_multicast: bool) {
+        self.record_poll(now, unsent_bytes, link_bytes, false);
+        self.beam_bytes += link_bytes;
+        self.multicast_bytes += if is_multicast { link_bytes } else { 0 };
     }
 
     /// Returns what the contact can carry after the transfers that the driver has polled.
@@ -228,7 +285,7 @@ impl LinkBudget {
             self.duration_ms as f64 * self.get_floored_rate().unwrap_or(self.published_rate) * MAX_TRANSFER_SHARE
         };
         LinkLimits {
-            window_bytes: (self.window_ms * self.get_rate()).max(3.0) as u64,
+            window_bytes: (self.window_ms * self.get_rate().max(self.multicast_rate)).max(3.0) as u64,
             remaining_bytes: self.get_remaining_bytes(now),
             max_transfer_bytes: max_transfer_bytes as u64,
             max_spare_bytes: (self.duration_ms as f64 * self.get_rate() / 2.0) as u64,

@@ -10,6 +10,7 @@ pub mod budget;
 pub mod candidate;
 pub mod connection;
 pub mod exchange;
+mod multicast;
 pub mod plan_timer;
 pub mod queue;
 pub mod receiver;

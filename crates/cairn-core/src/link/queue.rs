@@ -38,16 +38,46 @@ fn dominates_item(item: &Item, other: &Item) -> bool {
     item.captured_at <= other.captured_at && item.size_bytes <= other.size_bytes
 }
 
+/// What the deliveries on several links must have in common to be one multicast.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct DeliveryKey {
+    alias: Alias,
+    start: u32,
+    end: u32,
+}
+
+impl DeliveryKey {
+    /// Returns `None` for any other class: custody and relaying never depend on a multicast.
+    fn new(Transfer { item, range, priority, .. }: &Transfer) -> Option<Self> {
+        (priority.class == TransferClass::Delivery).then(|| Self {
+            alias: item.alias,
+            start: range.start,
+            end: range.end,
+        })
+    }
+
+    pub fn get_bytes(self) -> u32 {
+        self.end - self.start
+    }
+}
+
 /// Orders transfers so that the greatest leaves first.
 struct Ranked {
     transfer: Transfer,
     /// Whether it was already granted at the last call of [`SendQueue::return_stale_grants`].
     is_stale: bool,
+    /// The score that its producer gave it. That of its priority may be a joint one, of all receivers of a multicast.
+    own_score: f32,
 }
 
 impl Ranked {
     fn new(transfer: Transfer) -> Self {
-        Self { transfer, is_stale: false }
+        Self { own_score: transfer.priority.score, transfer, is_stale: false }
+    }
+
+    fn with_score(&self, score: f32, now: Timestamp) -> Self {
+        let priority = Priority { score, ..self.transfer.priority };
+        Self { transfer: Transfer { priority, ranked_at: now, ..self.transfer.clone() }, ..*self }
     }
 
     fn get_link_bytes(&self) -> u64 {
@@ -66,7 +96,7 @@ impl Ranked {
     }
 
     fn with_range(&self, range: std::ops::Range<u32>) -> Self {
-        Self::new(Transfer { range, ..self.transfer.clone() })
+        Self { transfer: Transfer { range, ..self.transfer.clone() }, is_stale: false, own_score: self.own_score }
     }
 }
 
@@ -154,10 +184,10 @@ impl SendQueue {
         self.deferred.push(Ranked::new(transfer));
     }
 
-    /// Pushes `transfer` as ranges of about `range_bytes`.
-    fn push_split(&mut self, transfer: &Transfer, range_bytes: u64) {
-        for range in split_range(transfer.range.clone(), range_bytes) {
-            self.push(Transfer { range, ..transfer.clone() });
+    /// Pushes `ranked` as ranges of about `range_bytes`.
+    fn push_split(&mut self, ranked: &Ranked, range_bytes: u64) {
+        for range in split_range(ranked.transfer.range.clone(), range_bytes) {
+            self.push_ranked(ranked.with_range(range));
         }
     }
 
@@ -301,6 +331,71 @@ impl SendQueue {
         }
     }
 
+    /// Returns each delivery that is waiting, offered or granted, with its own score.
+    pub fn iter_deliveries(&self) -> impl Iterator<Item = (DeliveryKey, f32)> {
+        let queued = self.waiting.iter().chain(self.iter_outstanding());
+        queued.filter_map(|ranked| Some((DeliveryKey::new(&ranked.transfer)?, ranked.own_score)))
+    }
+
+    /// Gives each waiting or granted delivery the result of `compute_score(key, own_score, score)`, if there is one.
+    pub fn set_joint_scores(&mut self, now: Timestamp, compute_score: impl Fn(DeliveryKey, f32, f32) -> Option<f32>) {
+        let mut changed = Vec::new();
+        let is_unchanged = |ranked: &Ranked, changed: &mut Vec<Ranked>| {
+            let key = DeliveryKey::new(&ranked.transfer);
+            let score = key.and_then(|key| compute_score(key, ranked.own_score, ranked.transfer.priority.score));
+            changed.extend(score.map(|score| ranked.with_score(score, now)));
+            score.is_none()
+        };
+        self.waiting.retain(|ranked| is_unchanged(ranked, &mut changed));
+        changed.drain(..).for_each(|ranked| self.waiting.push(ranked));
+        self.granted.retain(|ranked| is_unchanged(ranked, &mut changed));
+        self.granted.extend(changed);
+        self.full_window = None;
+    }
+
+    /// Returns the key of the highest granted transfer, if it is a delivery.
+    pub fn get_next_delivery(&self) -> Option<DeliveryKey> {
+        DeliveryKey::new(&self.granted.peek()?.transfer)
+    }
+
+    /// Returns whether lower transfers may still overtake the highest granted one.
+    pub fn is_next_fresh(&self, now: Timestamp) -> bool {
+        self.granted.peek().is_some_and(|ranked| !has_elapsed(now, ranked.transfer.ranked_at, MAX_OVERTAKING_MS))
+    }
+
+    /// Returns whether the delivery `key` is in an offer whose reply is not yet overdue.
+    pub fn awaits_reply(&self, key: DeliveryKey, now: Timestamp) -> bool {
+        let recent = self.offered.iter().filter(|offer| !has_elapsed(now, offer.sent_at, MAX_OVERTAKING_MS));
+        recent.flat_map(|offer| &offer.batch).any(|ranked| DeliveryKey::new(&ranked.transfer) == Some(key))
+    }
+
+    /// Returns the own score of the delivery `key`, if it is granted.
+    pub fn find_granted_score(&self, key: DeliveryKey) -> Option<f32> {
+        self.granted
+            .iter()
+            .find(|ranked| DeliveryKey::new(&ranked.transfer) == Some(key))
+            .map(|ranked| ranked.own_score)
+    }
+
+    fn remove_granted(&mut self, key: DeliveryKey) -> Option<Ranked> {
+        let mut granted = std::mem::take(&mut self.granted).into_vec();
+        let index = granted.iter().position(|ranked| DeliveryKey::new(&ranked.transfer) == Some(key));
+        let removed = index.map(|index| granted.swap_remove(index));
+        (self.granted, self.full_window) = (granted.into(), None);
+        removed
+    }
+
+    pub fn set_granted_score(&mut self, key: DeliveryKey, score: f32, now: Timestamp) {
+        let removed = self.remove_granted(key);
+        self.granted.extend(removed.map(|ranked| ranked.with_score(score, now)));
+    }
+
+    /// Returns the delivery `key` if it is granted, whatever its rank.
+    pub fn pop_delivery(&mut self, key: DeliveryKey) -> Option<Transfer> {
+        let ranked = self.remove_granted(key)?;
+        Some(self.start_transfer(ranked.transfer))
+    }
+
     /// Moves the waiting transfers of the requested class that score at most `price` to the spare class.
     pub fn demote_requested(&mut self, price: f32, now: Timestamp) {
         let mut requested = Vec::new();
@@ -347,6 +442,18 @@ impl SendQueue {
             }
         }
         self.cancelled.insert_all(&returned);
+    }
+
+    /// Dates the waiting transfers whose grants have just been returned as new in the queue. A beam cannot wait for their next
+    /// grants, as a link does.
+    pub fn renew_returned(&mut self, now: Timestamp) {
+        let mut returned = Vec::new();
+        self.waiting.retain(|ranked| {
+            let is_returned = self.cancelled.contains(ranked.transfer.item.alias);
+            returned.extend(is_returned.then(|| ranked.with_score(ranked.transfer.priority.score, now)));
+            !is_returned
+        });
+        returned.into_iter().for_each(|ranked| self.waiting.push(ranked));
     }
 
     /// Reconsiders what did not fit, because the link has outlived its contact.
@@ -421,11 +528,11 @@ impl SendQueue {
             if space_limit.is_some_and(|limit| u64::from(transfer.item.size_bytes) >= limit) && !may_displace() {
                 self.deferred.push(ranked);
             } else if link_bytes > limits.max_transfer_bytes.max(get_link_bytes(CHUNK_BYTES)) {
-                self.push_split(transfer, limits.max_transfer_bytes / 4);
+                self.push_split(&ranked, limits.max_transfer_bytes / 4);
             } else if transfer.priority.class == TransferClass::Spare
                 && link_bytes > get_link_bytes(CHUNK_BYTES).max(limits.max_spare_bytes)
             {
-                self.push_split(transfer, limits.max_spare_bytes / 2);
+                self.push_split(&ranked, limits.max_spare_bytes / 2);
             } else if link_bytes > limits.remaining_bytes || self.follows_overflow(transfer) {
                 self.overflow.push(ranked);
             } else {
@@ -549,10 +656,14 @@ impl SendQueue {
             self.granted.push(ranked.with_range(range.start + max_bytes..range.end));
             ranked.transfer.range.end = range.start + max_bytes;
         }
-        if !ranked.transfer.is_whole() {
-            self.started.insert(ranked.transfer.item.alias);
-            self.last_started = Some(ranked.transfer.item.alias);
+        Some(self.start_transfer(ranked.transfer))
+    }
+
+    fn start_transfer(&mut self, transfer: Transfer) -> Transfer {
+        if !transfer.is_whole() {
+            self.started.insert(transfer.item.alias);
+            self.last_started = Some(transfer.item.alias);
         }
-        Some(ranked.transfer)
+        transfer
     }
 }

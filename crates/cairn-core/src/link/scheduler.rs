@@ -15,7 +15,7 @@ use cairn_model::transfer::{Priority, TransferClass};
 use super::budget::LinkBudget;
 use super::candidate::TransferCandidate;
 use super::plan_timer::PlanTimer;
-use super::queue::SendQueue;
+use super::queue::{DeliveryKey, SendQueue};
 use super::resends::Resends;
 use crate::contacts::get_link_bytes;
 use crate::context::Context;
@@ -26,6 +26,9 @@ use crate::timer::Timer;
 pub const GRANT_EXCLUSION_MS: i64 = 180_000;
 /// Unused grants are reviewed this often, and cancelled at their second review, before their exclusion ends.
 const GRANT_REVIEW_MS: i64 = GRANT_EXCLUSION_MS / 3;
+/// On a beam they wait for most of a pass, and each new grant would count against the robot's download budget. A link that
+/// takes multicasts has no budget, and many more grants, which a new plan cannot replace.
+const BEAM_GRANT_REVIEW_MS: i64 = 600_000;
 /// An open link has a tick every second. A gap of this much real time means that the clock has stepped forward.
 const CLOCK_STEP_MS: f64 = 10_000.0;
 /// A smaller difference from the peer's clock may be only the time that its reading took to arrive.
@@ -80,6 +83,10 @@ pub struct LinkScheduler {
     has_unsent_headers: bool,
     /// Whether the driver has polled a transfer in this pass, since the last read that failed.
     has_sent_payload: bool,
+    /// Whether candidates have been submitted since the last [`Self::set_joint_scores`].
+    has_unranked: bool,
+    /// See [`Self::outranks_unsent`].
+    unsent_priority: Option<Priority>,
     /// Consecutive replies that refused a payload for lack of space, and granted none.
     refused_offer_count: u32,
     uses_tail_range: bool,
@@ -112,6 +119,8 @@ impl LinkScheduler {
             is_driver_waiting: true,
             has_unsent_headers: false,
             has_sent_payload: false,
+            has_unranked: false,
+            unsent_priority: None,
             refused_offer_count: 0,
             uses_tail_range: context.tuning().use_tail_ranges && context.role == Role::Robot,
             retry_timer: Timer::started_at(context.now),
@@ -192,6 +201,7 @@ impl LinkScheduler {
             if priority.class == TransferClass::Delivery {
                 self.unplanned_bytes = self.unplanned_bytes.saturating_sub(get_link_bytes(range.end - range.start));
             }
+            self.has_unranked = true;
             self.queue.push(Transfer { item, range, priority, ranked_at: now, eligible_at });
         }
     }
@@ -405,13 +415,46 @@ impl LinkScheduler {
         priority
     }
 
-    /// Returns up to `max_bytes` of the transfer that [`Self::prune_grants`] has found. The wait for a beam says nothing of
-    /// the link's own rate, so that is not measured.
+    /// Returns up to `max_bytes` of the transfer that [`Self::prune_grants`] has found.
     pub fn start_on_beam(&mut self, now: Timestamp, unsent_bytes: u64, max_bytes: u32) -> Option<Transfer> {
         let transfer = self.queue.pop_prefix(max_bytes)?;
         self.has_sent_payload = true;
-        self.budget.record_poll(now, unsent_bytes, get_link_bytes(transfer.range.len() as u32), false);
+        self.unsent_priority = self.unsent_priority.filter(|_| unsent_bytes > 0).max(Some(transfer.priority));
+        self.budget.record_beam_transfer(now, unsent_bytes, get_link_bytes(transfer.range.len() as u32), false);
         Some(transfer)
+    }
+
+    /// Returns whether `priority` is clearly above those of the transfers that a beam has started since the link was empty.
+    pub fn outranks_unsent(&self, priority: Priority) -> bool {
+        self.unsent_priority.is_some_and(|unsent| priority > Priority { score: 2.0 * unsent.score, ..unsent })
+    }
+
+    /// Returns the granted delivery `key`, for a multicast that is expected to take `redundancy_factor` times its size.
+    pub fn start_multicast(&mut self, now: Timestamp, key: DeliveryKey, redundancy_factor: f32) -> Option<Transfer> {
+        let link_bytes = (get_link_bytes(key.get_bytes()) as f32 * redundancy_factor) as u64;
+        let unsent_bytes = ((self.budget.drained_at() - now).max(0) as f64 * self.budget.get_rate()) as u64;
+        self.budget.record_beam_transfer(now, unsent_bytes, link_bytes, true);
+        self.queue.pop_delivery(key)
+    }
+
+    /// See [`SendQueue::set_joint_scores`]. Offers then run far enough ahead for multicasts at `beam_rate`.
+    pub fn set_joint_scores(
+        &mut self,
+        now: Timestamp,
+        beam_rate: f64,
+        compute_score: impl Fn(DeliveryKey, f32, f32) -> Option<f32>,
+    ) {
+        self.has_unranked = false;
+        self.budget.set_multicast_rate(beam_rate);
+        self.queue.set_joint_scores(now, compute_score);
+    }
+
+    pub fn has_unranked(&self) -> bool {
+        self.has_unranked
+    }
+
+    pub fn set_granted_score(&mut self, key: DeliveryKey, score: f32, now: Timestamp) {
+        self.queue.set_granted_score(key, score, now);
     }
 
     /// Sets this direction's share of a half-duplex link, and returns the action that tells the driver.
@@ -457,10 +500,14 @@ impl LinkScheduler {
         let review_ms = match (self.is_slow(), is_terrestrial) {
             (true, _) => SLOW_GRANT_REVIEW_MS,
             (false, true) => OFFER_RETRY_MS,
+            (false, false) if self.budget.is_on_beam() && !self.budget.takes_multicast() => BEAM_GRANT_REVIEW_MS,
             (false, false) => GRANT_REVIEW_MS,
         };
         if self.grant_timer.poll(context.now, review_ms) {
             self.queue.return_stale_grants();
+            if self.budget.is_on_beam() {
+                self.queue.renew_returned(context.now);
+            }
         }
     }
 

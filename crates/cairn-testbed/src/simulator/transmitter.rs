@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 
 use super::connection::{Connection, HANDSHAKE_BYTES, get_idle_timeout_s};
 
-const PACKET_BYTES: f64 = 1500.0;
+pub const PACKET_BYTES: f64 = 1500.0;
 /// IP and UDP headers (28), and the QUIC short header, STREAM frame header and AEAD tag (29).
 const PACKET_OVERHEAD_BYTES: f64 = 57.0;
 const PACKET_DATA_BYTES: f64 = PACKET_BYTES - PACKET_OVERHEAD_BYTES;
@@ -63,11 +63,15 @@ pub struct SentTransfer {
     pub start_s: f64,
     /// When the last byte arrived.
     pub end_s: f64,
+    /// See [`crate::run::Arrival::transmission`].
+    pub transmission: Option<u64>,
 }
 
 struct QueuedTransfer {
     transfer: Transfer,
     turn: Turn,
+    /// Whether the bytes are only the symbols that the peer lacks of a multicast.
+    is_repair: bool,
     start_s: Option<f64>,
     unsent_wire_bytes: f64,
 }
@@ -150,7 +154,7 @@ impl<'a> Transmitter<'a> {
             peer,
             waiting: self.waiting,
             capacity_bytes: self.compute_capacity_bytes(period),
-            turn: self.queue.front().map(|queued| queued.turn).unwrap_or_default(),
+            turn: self.queue.iter().map(|queued| queued.turn).min().unwrap_or_default(),
             allowed: LaneBytes::default(),
         })
     }
@@ -231,7 +235,9 @@ impl<'a> Transmitter<'a> {
                 break;
             }
             let sent_s = *previous_sent_s.insert(get_time_s(interleaved.compute_bytes_until_payload(payload_bytes)));
-            self.sent.push(SentTransfer { transfer: head.transfer, start_s, end_s: sent_s + connection.get_delay_s() });
+            let (end_s, transmission) =
+                (sent_s + connection.get_delay_s(), head.is_repair.then_some(head.turn.number()));
+            self.sent.push(SentTransfer { transfer: head.transfer, start_s, end_s, transmission });
         }
         // An empty lane is set to zero, so that rounding errors do not accumulate.
         self.waiting = LaneBytes {
@@ -298,7 +304,50 @@ impl<'a> Transmitter<'a> {
         self.advance_to(now_s);
         let unsent_wire_bytes = (frame_bytes + transfer.range.len()) as f64 / self.get_efficiency();
         self.waiting.payload += unsent_wire_bytes;
-        self.queue.push_back(QueuedTransfer { transfer, turn, start_s: None, unsent_wire_bytes });
+        self.queue.push_back(QueuedTransfer { transfer, turn, is_repair: false, start_s: None, unsent_wire_bytes });
+    }
+
+    /// Queues the `stream_bytes` that complete `transfer`, whose multicast began at `start_s`.
+    pub fn send_repair(
+        &mut self,
+        now_s: f64,
+        transfer: Transfer,
+        turn: Turn,
+        start_s: Option<f64>,
+        stream_bytes: usize,
+    ) {
+        self.advance_to(now_s);
+        let unsent_wire_bytes = self.compute_message_wire_bytes(stream_bytes);
+        self.waiting.payload += unsent_wire_bytes;
+        self.queue.push_back(QueuedTransfer { transfer, turn, is_repair: true, start_s, unsent_wire_bytes });
+    }
+
+    /// Queues `wire_bytes` that no node reads.
+    pub fn add_urgent_bytes(&mut self, now_s: f64, wire_bytes: f64) {
+        self.advance_to(now_s);
+        self.waiting.urgent += wire_bytes;
+    }
+
+    /// Counts the `wire_bytes` that a multicast which the peer has granted sends at `now_s`.
+    pub fn count_group_bytes(&mut self, now_s: f64, wire_bytes: f64) {
+        self.first_payload_s.get_or_insert(now_s);
+        self.wire_bytes += wire_bytes;
+    }
+
+    /// Returns the chance that one of the group's packets in `period` reaches the peer.
+    pub fn compute_reception_share(&self, period: Range<f64>) -> f64 {
+        self.compute_working_share(period) * self.air_time_share
+    }
+
+    /// The same for a packet of the peer.
+    pub fn compute_peer_reception_share(&self, period: Range<f64>) -> f64 {
+        let is_half_duplex = self.connection.contact.is_half_duplex;
+        self.compute_working_share(period) * if is_half_duplex { 1.0 - self.air_time_share } else { 1.0 }
+    }
+
+    fn compute_working_share(&self, period: Range<f64>) -> f64 {
+        self.connection.compute_air_time_s(period.clone()) / (period.end - period.start)
+            * self.get_delivery_probability()
     }
 
     /// Acknowledges `stream_bytes` that the opposite direction delivered over `duration_s`.
@@ -342,11 +391,12 @@ impl<'a> Transmitter<'a> {
     /// Advances to the cut, and returns the whole chunks that arrived of the transfer that it interrupted.
     pub fn cut_link(&mut self) -> Option<SentTransfer> {
         self.advance_to(self.connection.cut_s);
-        let QueuedTransfer { mut transfer, start_s, unsent_wire_bytes, .. } = self.queue.drain(..).next()?;
+        let QueuedTransfer { mut transfer, start_s, unsent_wire_bytes, .. } =
+            self.queue.drain(..).next().filter(|queued| !queued.is_repair)?;
         let unsent_bytes = (unsent_wire_bytes * self.get_efficiency()).ceil() as u32;
         transfer.range.end = transfer.range.end.saturating_sub(unsent_bytes) / CHUNK_BYTES * CHUNK_BYTES;
         let end_s = self.connection.cut_s + self.connection.get_delay_s();
-        (!transfer.range.is_empty()).then_some(SentTransfer { transfer, start_s: start_s?, end_s })
+        (!transfer.range.is_empty()).then_some(SentTransfer { transfer, start_s: start_s?, end_s, transmission: None })
     }
 
     /// Returns wire bytes per second of air time.

@@ -1,5 +1,7 @@
 //! Rovers that share the satellite's beam in one pass, from 600 to 700 s. All of them expect to enter the scout's area.
 
+mod multicast;
+
 use cairn_core::config::Policy;
 use cairn_model::fleet::NodeId;
 use cairn_model::plan::Beam;

@@ -18,6 +18,7 @@ use cairn_model::storage::StorageClass;
 use cairn_model::transfer::Priority;
 
 use super::disk::DiskOperation;
+use super::multicast::ReceptionMeter;
 use super::{Host, Transmission};
 use crate::run::{Arrival, Departure};
 use crate::simulator::Defect;
@@ -33,6 +34,7 @@ const REPOLL_DELAY_S: f64 = 0.01;
 /// What acknowledgements and replies take of a half-duplex link whose other direction has a backlog.
 const IDLE_AIR_TIME_SHARE: f64 = 0.05;
 const MESSAGE_PREFIX_BYTES: usize = 4;
+const RECEPTION_REPORT_BYTES: usize = 16;
 /// Bounds how long a message waits for the later ones of its batch.
 const MAX_MESSAGE_BATCH_BYTES: usize = 8192;
 
@@ -50,6 +52,8 @@ pub enum LinkInput {
     InterruptedTransfer(Box<SentTransfer>),
     /// The share of a half-duplex link that the peer tries to use. The node does not learn of it.
     PeerShare(f64),
+    /// A robot's share of the datagrams of a multicast group. Zero once it has left the group.
+    Reception(f32),
     /// The host's own timers.
     BatchEnded,
     HeadersSent,
@@ -57,7 +61,8 @@ pub enum LinkInput {
 }
 
 pub struct Link<'a> {
-    transmitter: Transmitter<'a>,
+    pub transmitter: Transmitter<'a>,
+    reception: ReceptionMeter,
     /// From `TransfersReady` until `poll_transfers` returns nothing.
     has_transfers: bool,
     next_poll_s: f64,
@@ -69,11 +74,7 @@ pub struct Link<'a> {
     pub discarded: AliasSet,
 }
 
-impl<'a> Link<'a> {
-    pub fn transmitter(&self) -> &Transmitter<'a> {
-        &self.transmitter
-    }
-
+impl Link<'_> {
     pub fn get_connection(&self) -> &Connection {
         self.transmitter.connection
     }
@@ -98,6 +99,7 @@ impl<'a> Host<'a> {
         let transmitter = Transmitter::new(connection, self.id, is_on_beam);
         let link = Link {
             transmitter,
+            reception: ReceptionMeter::default(),
             has_transfers: false,
             next_poll_s: 0.0,
             timer_s: None,
@@ -110,6 +112,7 @@ impl<'a> Host<'a> {
         }
         self.link_opened_s = self.now_s;
         self.activate_beam_link(peer);
+        self.set_reception_share(peer, 0.0);
         self.recorder.record_link_opened(connection.contact_index);
         self.pass_event(Event::LinkOpened { peer });
         self.schedule_tick();
@@ -174,9 +177,11 @@ impl<'a> Host<'a> {
                     self.service_link(peer)?;
                 }
             }
+            (LinkInput::Reception(share), Some(_)) => self.set_reception_share(peer, share),
             (LinkInput::HeadersSent, Some(_)) => self.pass_event(Event::HeadersSent { peer }),
             (LinkInput::IdleTimeout, Some(_)) => {
                 self.links.remove(&peer);
+                self.set_reception_share(peer, 0.0);
                 self.pass_event(Event::LinkClosed { peer });
             }
         }
@@ -194,6 +199,40 @@ impl<'a> Host<'a> {
                 beam.activate_link(peer);
             }
             _ => transmitter.send_acks(self.now_s, stream_bytes, duration_s),
+        }
+    }
+
+    /// Runs once a second. A satellite sends the probes of its multicast group, and a robot reports what it hears of them.
+    pub(super) fn probe_groups(&mut self) {
+        let (now_s, scenario) = (self.now_s, self.environment.scenario);
+        let is_working =
+            |link: &Link| link.get_connection().open_s + 0.5 < now_s && now_s < link.get_connection().cut_s;
+        if let Some(beam) = &mut self.beam
+            && self.links.values().any(|link| link.transmitter.is_on_beam && is_working(link))
+        {
+            beam.add_probes();
+        }
+        if self.role != Role::Robot || scenario.beams.is_empty() {
+            return;
+        }
+        let budget = self.node.as_ref().and_then(|node| node.get_download_budget(self.clock));
+        let mut reports = Vec::new();
+        for (peer, link) in self.links.iter_mut().filter(|(_, link)| is_working(link)) {
+            let share = if budget.is_some_and(|budget| budget.bytes_per_day.is_some()) {
+                link.reception.leave_group()
+            } else if scenario.find_beam(*peer, self.id).is_some_and(|beam| beam.is_multicast) {
+                let probability = link.transmitter.compute_peer_reception_share(now_s - 0.5..now_s);
+                link.reception.add_sample(probability, &mut self.random)
+            } else {
+                None
+            };
+            if let Some(share) = share {
+                let sent_s = link.transmitter.send_urgent(now_s, RECEPTION_REPORT_BYTES);
+                reports.push((link.transmitter.connection, sent_s, share));
+            }
+        }
+        for (connection, sent_s, share) in reports {
+            self.transmit_input(connection, sent_s + connection.get_delay_s(), LinkInput::Reception(share));
         }
     }
 
@@ -374,7 +413,7 @@ impl<'a> Host<'a> {
 
     /// Reads the polled `transfer`, and queues it on the link to `peer`.
     pub(super) fn start_transfer(&mut self, peer: NodeId, transfer: Transfer, turn: Turn) -> Result<()> {
-        if self.read_transfer(peer, &transfer)? {
+        if self.read_transfer(peer, &transfer, false)? {
             let frame_bytes = self.compute_frame_bytes(&transfer.item);
             if let Some(link) = self.links.get_mut(&peer) {
                 link.transmitter.send_transfer(self.now_s, transfer, turn, frame_bytes);
@@ -384,7 +423,7 @@ impl<'a> Host<'a> {
     }
 
     /// Records the departure of the polled `transfer` to `peer`. Returns false, and tells the node, if its read fails.
-    fn read_transfer(&mut self, peer: NodeId, transfer: &Transfer) -> Result<bool> {
+    pub(super) fn read_transfer(&mut self, peer: NodeId, transfer: &Transfer, is_multicast: bool) -> Result<bool> {
         let Some(contact) = self.links.get(&peer).map(|link| link.get_connection().contact_index) else {
             return Ok(false);
         };
@@ -397,11 +436,12 @@ impl<'a> Host<'a> {
             self.pass_event(Event::TransferFailed { peer, transfer: transfer.clone() });
             return Ok(false);
         }
-        self.recorder.record_departure(Departure::new(contact, observation, self.now_s, self.clock, transfer));
+        let departure = Departure::new(contact, observation, self.now_s, self.clock, transfer);
+        self.recorder.record_departure(Departure { is_multicast, ..departure });
         Ok(true)
     }
 
-    fn compute_frame_bytes(&self, item: &Item) -> usize {
+    pub(super) fn compute_frame_bytes(&self, item: &Item) -> usize {
         let (scenario, source) = (self.environment.scenario, item.alias.stream.source());
         let kind = scenario.settings.model.get_kind(item.kind).map_or("", |kind| &kind.name);
         let header_bytes = get_header_bytes(scenario.get_name(source), kind, DEFAULT_MEDIA_TYPE, "");
@@ -419,7 +459,7 @@ impl<'a> Host<'a> {
             batch.retain(|sent| !link.discarded.contains(sent.transfer.item.alias));
         }
         let (contact, sender) = (connection.contact_index, connection.contact.get_peer(self.id));
-        for SentTransfer { transfer: Transfer { item, range, priority, .. }, start_s, end_s } in batch {
+        for SentTransfer { transfer: Transfer { item, range, priority, .. }, start_s, end_s, transmission } in batch {
             let (Priority { class, score, .. }, observation) = (priority, get_observation_index(&item));
             let arrival = Arrival {
                 contact,
@@ -431,14 +471,14 @@ impl<'a> Host<'a> {
                 duplicate_bytes: 0,
                 class,
                 score,
-                transmission: None,
+                transmission,
             };
             let class = storage_class.unwrap_or(class.get_storage_class(self.role));
             self.start_disk_operation(DiskOperation::Receive { item, class, arrival });
         }
     }
 
-    fn deliver_transfers(&mut self, connection: &'a Connection, batch: Vec<SentTransfer>) {
+    pub(super) fn deliver_transfers(&mut self, connection: &'a Connection, batch: Vec<SentTransfer>) {
         if let Some(last) = batch.last() {
             self.transmit_input(connection, last.end_s, LinkInput::Transfers(batch));
         }
@@ -455,7 +495,7 @@ impl<'a> Host<'a> {
     }
 
     /// Returns the link of `connection` unless it was closed or replaced.
-    fn find_link(&mut self, connection: &Connection) -> Option<&mut Link<'a>> {
+    pub(super) fn find_link(&mut self, connection: &Connection) -> Option<&mut Link<'a>> {
         let link = self.links.get_mut(&connection.contact.get_peer(self.id));
         link.filter(|link| std::ptr::eq(link.transmitter.connection, connection))
     }

@@ -8,6 +8,7 @@ mod faults;
 mod headers;
 mod invariants;
 mod links;
+mod multicast;
 mod operator_view;
 mod waiting;
 
@@ -93,7 +94,7 @@ pub struct Host<'a> {
     tick_s: f64,
     planned_events: TimeQueue<PlannedEvent<'a>>,
     links: FxHashMap<NodeId, Link<'a>>,
-    beam: Option<Box<BeamDriver>>,
+    beam: Option<Box<BeamDriver<'a>>>,
     link_opened_s: f64,
     link_cut_s: f64,
     pending_messages: Option<PendingMessages>,
@@ -273,6 +274,7 @@ impl<'a> Host<'a> {
         if self.tick_s <= self.now_s {
             self.scrub_if_due();
             self.pass_event(Event::Tick);
+            self.probe_groups();
             self.schedule_tick();
         }
         self.check_receipts();

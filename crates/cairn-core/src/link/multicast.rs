@@ -1,0 +1,220 @@
+//! Sending a delivery once for all linked robots that need it.
+//!
+//! Each robot's link keeps its own plan, offers and grants. The queues of the group's members are ordered by *joint*
+//! scores, to which every member that has a payload queued adds its own. So the best payload of the beam is near the head of
+//! each of those queues, and has been granted by all of them when its turn comes. journal/multicast.md has the measurements.
+
+use cairn_model::Timestamp;
+use cairn_model::fleet::NodeId;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::connection::Link;
+use super::queue::DeliveryKey;
+use super::table::LinkTable;
+use crate::beam::{BeamBacklog, GroupBacklog, GroupMember, count_repair_symbols};
+use crate::timer::Timer;
+
+/// Receivers also come and go without a new plan.
+const RANKING_PERIOD_MS: i64 = 2000;
+/// New plans are ranked together this often, so that few of their payloads leave before their audience is known.
+const MIN_RANKING_PERIOD_MS: i64 = 250;
+/// A queued score stays while it is within this factor of the joint one, which saves most of the sorting.
+const SCORE_TOLERANCE: f32 = 1.1;
+/// The numbers of symbols per source symbol among which the receivers of a multicast are chosen.
+const REDUNDANCY_FACTORS: [f32; 8] = [1.0, 1.12, 1.25, 1.4, 1.65, 2.0, 2.5, 3.3];
+/// The remaining time of a link without a planned end, and the most that counts of any other.
+const MAX_REMAINING_MS: i64 = 300_000;
+/// The present deliveries are expected to get this share of that time, and repairs and later deliveries the rest.
+const PRICE_HORIZON_SHARE: f64 = 0.5;
+
+/// A robot that has granted a delivery.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Receiver {
+    pub peer: NodeId,
+    /// The score in its own plan.
+    pub score: f32,
+    /// See [`crate::beam::GroupMember::reception_share`].
+    pub reception_share: f32,
+}
+
+impl Receiver {
+    /// Returns the share of a payload that it lacks after the group has got `redundancy_factor` symbols per source symbol.
+    pub fn compute_missing_share(&self, redundancy_factor: f32) -> f32 {
+        (1.0 - redundancy_factor * self.reception_share).max(0.0)
+    }
+}
+
+/// The expected gain per byte of one transmission.
+#[derive(Clone, Copy, Default)]
+struct JointScore {
+    /// What unicast to the best receiver gains.
+    max_score: f32,
+    /// A receiver that hears only a share of the symbols needs more of them, and counts by that share.
+    weighted_sum: f32,
+}
+
+impl JointScore {
+    fn add_receiver(&mut self, score: f32, reception_share: f32) {
+        self.max_score = self.max_score.max(score);
+        self.weighted_sum += score * reception_share;
+    }
+
+    fn to_score(self) -> f32 {
+        self.max_score.max(self.weighted_sum)
+    }
+}
+
+pub fn compute_joint_score(receivers: &[Receiver]) -> f32 {
+    let mut joint = JointScore::default();
+    receivers.iter().for_each(|receiver| joint.add_receiver(receiver.score, receiver.reception_share));
+    joint.to_score()
+}
+
+/// Returns whether `score` is too far above `joint_score` to stand for it.
+pub fn is_overrated(score: f32, joint_score: f32) -> bool {
+    score > SCORE_TOLERANCE * joint_score
+}
+
+/// Keeps the `required` one of `receivers`, and those whose gain exceeds the `price` of the bytes that repair their losses.
+pub fn select_receivers(receivers: &mut Vec<Receiver>, required: Option<NodeId>, price: f32, is_coded: bool) {
+    let compute_net_gain =
+        |receiver: &Receiver, factor| receiver.score - price * receiver.compute_missing_share(factor);
+    let is_kept =
+        |receiver: &Receiver, factor| Some(receiver.peer) == required || compute_net_gain(receiver, factor) >= 0.0;
+    let sum_net_gains = |factor: f32| {
+        let kept = receivers.iter().filter(|receiver| is_kept(receiver, factor));
+        kept.map(|receiver| compute_net_gain(receiver, factor)).sum::<f32>() - price * factor
+    };
+    let factors = REDUNDANCY_FACTORS.into_iter().take(if is_coded { usize::MAX } else { 1 });
+    let best = factors.map(|factor| (sum_net_gains(factor), factor)).max_by(|left, right| left.0.total_cmp(&right.0));
+    receivers.retain(|receiver| is_kept(receiver, best.map_or(1.0, |(_, factor)| factor)));
+}
+
+/// Returns the symbols that the driver is expected to send to the group of `receivers`, per source symbol.
+pub fn estimate_redundancy_factor(receivers: &[Receiver], is_coded: bool) -> f32 {
+    let needs =
+        receivers.iter().map(|receiver| (receiver.compute_missing_share(1.0).into(), receiver.reception_share.into()));
+    if is_coded { 1.0 + count_repair_symbols(needs) as f32 } else { 1.0 }
+}
+
+/// The members that have one delivery queued.
+#[derive(Default)]
+struct Audience {
+    joint: JointScore,
+    peers: SmallVec<[NodeId; 8]>,
+}
+
+#[derive(Default)]
+pub struct JointRanking {
+    audiences: FxHashMap<DeliveryKey, Audience>,
+    /// The score of the last byte that the beam is expected to send to the present members.
+    price: f32,
+    timer: Timer,
+}
+
+/// Returns the reception share of the robot of `link`, if it can take a multicast now.
+pub fn find_reception_share(backlog: &BeamBacklog, link: &Link, now: Timestamp) -> Option<f32> {
+    let members = backlog.group?.members;
+    let member = members[members.binary_search_by_key(&link.peer(), |member| member.peer).ok()?];
+    let is_stalled = backlog.find_link(link.peer()).is_some_and(|link| link.rate == 0.0);
+    (!is_stalled && link.budget().can_exceed_rate(now)).then_some(member.reception_share)
+}
+
+impl JointRanking {
+    pub fn price(&self) -> f32 {
+        self.price
+    }
+
+    pub fn clear_audiences(&mut self) {
+        self.audiences = FxHashMap::default();
+    }
+
+    /// Gives the deliveries of all members their joint scores, if that is due.
+    pub fn rank_deliveries(
+        &mut self,
+        links: &mut LinkTable,
+        backlog: &BeamBacklog,
+        group: GroupBacklog,
+        now: Timestamp,
+    ) {
+        let has_new_plan =
+            |member: &GroupMember| links.get(member.peer).is_some_and(|link| link.scheduler().has_unranked());
+        if !self
+            .timer
+            .poll(now, if group.members.iter().any(has_new_plan) { MIN_RANKING_PERIOD_MS } else { RANKING_PERIOD_MS })
+        {
+            return;
+        }
+        self.audiences = FxHashMap::with_capacity_and_hasher(self.audiences.len(), Default::default());
+        let (mut remaining_ms, mut member_count) = (0, 0);
+        for link in group.members.iter().filter_map(|member| links.get(member.peer)) {
+            let Some(reception_share) = find_reception_share(backlog, link, now) else { continue };
+            remaining_ms +=
+                link.budget().end_at().map_or(MAX_REMAINING_MS, |end_at| end_at - now).clamp(0, MAX_REMAINING_MS);
+            member_count += 1;
+            for (key, score) in link.queue().iter_deliveries() {
+                let audience = self.audiences.entry(key).or_default();
+                audience.joint.add_receiver(score, reception_share);
+                audience.peers.push(link.peer());
+            }
+        }
+        for member in group.members {
+            let Some(link) = links.get_mut(member.peer) else { continue };
+            let is_counted = find_reception_share(backlog, link, now).is_some();
+            link.scheduler_mut().set_joint_scores(now, backlog.rate, |key, own_score, score| {
+                let audience = self.audiences.get(&key).filter(|_| is_counted);
+                let joint_score = audience.map_or(own_score, |audience| audience.joint.to_score());
+                (is_overrated(score, joint_score) || is_overrated(joint_score, score)).then_some(joint_score)
+            });
+        }
+        self.price = self
+            .compute_price(backlog.rate * remaining_ms as f64 / f64::from(member_count.max(1)) * PRICE_HORIZON_SHARE);
+    }
+
+    /// Returns the score at which the best deliveries exceed `volume_bytes`, or zero if all of them fit.
+    fn compute_price(&self, volume_bytes: f64) -> f32 {
+        let to_entry = |(key, audience): (&DeliveryKey, &Audience)| (audience.joint.to_score(), key.get_bytes());
+        let mut entries = Vec::from_iter(self.audiences.iter().map(to_entry));
+        entries.sort_unstable_by(|left, right| right.0.total_cmp(&left.0));
+        let mut total_bytes = 0.0;
+        let exceeding = entries.into_iter().find(|(_, size_bytes)| {
+            total_bytes += f64::from(*size_bytes);
+            total_bytes > volume_bytes
+        });
+        exceeding.map_or(0.0, |(score, _)| score)
+    }
+
+    /// Returns whether a member is about to answer its offer of `key`.
+    pub fn awaits_replies(&self, links: &LinkTable, key: DeliveryKey, now: Timestamp) -> bool {
+        let peers = self.audiences.get(&key).into_iter().flat_map(|audience| &audience.peers);
+        peers.filter_map(|peer| links.get(*peer)).any(|link| link.queue().awaits_reply(key, now))
+    }
+
+    /// Returns the robots that can take one multicast of `key` now, if `leader` is among them, and else only `leader`.
+    pub fn list_receivers(
+        &self,
+        links: &LinkTable,
+        backlog: &BeamBacklog,
+        leader: NodeId,
+        key: DeliveryKey,
+        now: Timestamp,
+    ) -> Vec<Receiver> {
+        let to_receiver = |peer: NodeId| {
+            let link = links.get(peer).filter(|link| link.scheduler().has_sent_payload())?;
+            let reception_share = find_reception_share(backlog, link, now)?;
+            let score = link.queue().find_granted_score(key)?;
+            let fits = link.budget().fits_multicast(now, key.get_bytes());
+            fits.then_some(Receiver { peer, score, reception_share })
+        };
+        let Some(first) = to_receiver(leader) else {
+            let score = links[leader].queue().find_granted_score(key).unwrap_or_default();
+            return vec![Receiver { peer: leader, score, reception_share: 1.0 }];
+        };
+        let others = self.audiences.get(&key).into_iter().flat_map(|audience| &audience.peers);
+        [first]
+            .into_iter()
+            .chain(others.filter(|peer| **peer != leader).filter_map(|peer| to_receiver(*peer)))
+            .collect()
+    }
+}

@@ -1,0 +1,102 @@
+//! The same crowd under a beam that can multicast.
+
+use cairn_core::config::Tuning;
+use cairn_model::fleet::Area;
+use geo::Rect;
+
+use super::*;
+
+fn create_multicast_beam(down_bps: u64) -> Beam {
+    Beam { down_bps, is_multicast: true }
+}
+
+fn slow_down(scenario: Scenario, rover_index: usize, rate_factor: f64) -> Scenario {
+    add_fault(
+        scenario,
+        get_rover(rover_index),
+        600.0..700.0,
+        FaultKind::LinkSlow { peer: Some(SATELLITE), rate_factor },
+    )
+}
+
+fn count_multicasts(simulation: &Simulation, rover_index: usize) -> usize {
+    let arrivals = list_arrivals(simulation, DOWNLOAD + rover_index, SATELLITE);
+    arrivals.iter().filter(|arrival| arrival.transmission.is_some()).count()
+}
+
+#[test]
+fn payload_that_twenty_rovers_need_is_sent_once_except_under_a_baseline() {
+    let scenario = build_crowd(&[0.9; 20], 500_000, create_multicast_beam(1_500_000));
+    let simulation = simulate_valid(&scenario);
+    assert_within(compute_payload_share(&scenario, &simulation, 20), 15.5..19.2);
+    assert!(list_downlinks(&simulation, 20).iter().all(|link| link.duplicate_payload_bytes == 0));
+    let options = SimulationOptions { policy: Policy::Prefetch, ..Default::default() };
+    assert_within(compute_payload_share(&scenario, &simulate_scenario(&scenario, &options).unwrap(), 20), 0.8..0.96);
+}
+
+#[test]
+fn six_unlikely_entries_together_outrank_one_likely_entry() {
+    let mut scenario = build_crowd(&[0.9, 0.3, 0.3, 0.3, 0.3, 0.3, 0.3], 500_000, create_multicast_beam(1_000_000));
+    let create_area = |(name, west, east): (&str, f64, f64)| {
+        Area::new(name.into(), Rect::new((west, 70.0), (east, 70.05)).to_polygon().into(), RESOLUTION)
+    };
+    scenario.areas = [("west", 20.0, 20.066), ("east", 20.066, 20.14)].map(create_area).into();
+    scenario.visits[0].area = 1;
+    let links = list_downlinks(&simulate_valid(&scenario), 7);
+    assert_within(links[0].new_payload_bytes as f64, 1.0..1_100_000.0);
+    assert!(links[1..].iter().all(|link| link.new_payload_bytes >= 9_000_000));
+}
+
+#[test]
+fn coded_repair_serves_lossy_receivers_with_fewer_bytes_than_unicast() {
+    let scenario = build_crowd(&[0.9; 12], 500_000, create_multicast_beam(1_500_000));
+    let scenario = (0..8).fold(scenario, |scenario, index| slow_down(scenario, index, 0.7));
+    let [coded_share, unicast_share] = [true, false].map(|use_coded_repair| {
+        let options =
+            SimulationOptions { tuning: Tuning { use_coded_repair, ..Tuning::default() }, ..Default::default() };
+        let simulation = simulate_scenario(&scenario, &options).unwrap();
+        assert!(simulation.report.is_valid(), "{}", simulation.report);
+        compute_payload_share(&scenario, &simulation, 12)
+    });
+    // Without any overhead, one transmission for all takes 1 / 0.7 of its size, or 1 + 8 * 0.3 with unicast repairs.
+    assert_within(coded_share, 6.5..12.0 * 0.7);
+    assert_within(unicast_share, 2.8..4.0);
+}
+
+#[test]
+fn receiver_that_hears_little_and_gains_little_does_not_slow_the_group() {
+    let scenario = build_crowd(&[0.001, 0.9, 0.9, 0.9], 1_000_000, create_multicast_beam(1_500_000));
+    let simulation = simulate_valid(&slow_down(scenario, 0, 0.2));
+    let links = list_downlinks(&simulation, 4);
+    assert!(links[0].first_payload_s.is_some());
+    assert!(links[1..].iter().all(|link| link.new_payload_bytes >= 15_000_000), "{links:?}");
+}
+
+#[test]
+fn receivers_that_fail_or_join_in_mid_transfer_cost_the_others_nothing() {
+    let mut scenario = build_crowd(&[0.9; 5], 1_000_000, create_multicast_beam(1_500_000));
+    scenario.contacts[DOWNLOAD + 1].start_s = 642.0;
+    let scenario = add_fault(scenario, get_rover(0), 623.0..700.0, FaultKind::LinkDown { peer: Some(SATELLITE) });
+    let simulation = simulate_valid(&scenario);
+    assert!(count_multicasts(&simulation, 0) >= 2 && count_multicasts(&simulation, 1) >= 7);
+    assert!(list_downlinks(&simulation, 5)[2..].iter().all(|link| link.new_payload_bytes >= 15_000_000));
+}
+
+#[test]
+fn rover_with_a_download_budget_is_served_by_unicast_within_it() {
+    let mut scenario = build_crowd(&[0.9; 3], 500_000, create_multicast_beam(20_000_000));
+    scenario.nodes[get_rover(0).index()].download_bytes_per_day = Some(12_000_000);
+    let simulation = simulate_valid(&scenario);
+    assert_eq!(count_multicasts(&simulation, 0), 0);
+    assert!(count_multicasts(&simulation, 1) > 20);
+    let link = list_downlinks(&simulation, 1)[0];
+    assert!(link.new_payload_bytes >= 1_000_000 && link.wire_bytes <= 12_000_000, "{link:?}");
+}
+
+#[test]
+fn contact_rate_bounds_what_a_rover_takes_of_a_faster_beam() {
+    let simulation = simulate_valid(&build_crowd(&[0.9; 3], 1_000_000, create_multicast_beam(50_000_000)));
+    for link in list_downlinks(&simulation, 3) {
+        assert_within(link.wire_bytes as f64 / (250_000.0 * PASS_S), 0.8..1.0);
+    }
+}
