@@ -6,7 +6,7 @@
 //! | With visible ground | Its value on that ground, at a fixed weight: the sender cannot tell what the robot has there |
 //! | That also improves a cell of the robot's forecast | That improvement on that ground, at the cell's weight |
 //!
-//! In the robot's own pass, a scan of a cell that it has no scan of then goes earlier, by [`ScanRanking::unmapped_factor`].
+//! In the robot's own pass, a compact scan of a cell that it has no scan of then goes earlier, by [`ScanRanking::unmapped_factor`].
 
 use std::cmp::Reverse;
 
@@ -27,6 +27,11 @@ use crate::planner::score::to_score;
 /// The least ground that a visible scan counts for, in cells.
 const MIN_AREA_CELLS: f32 = 1.0 / 64.0;
 
+/// A *compact* scan has at most this size per m² of its footprint, and for its file's header. Every terrain tile is, even
+/// without compression. Point clouds would take the air time of the hazards that they overtake.
+const MAX_COMPACT_BYTES_PER_M2: f64 = 5.0;
+const MAX_COMPACT_HEADER_BYTES: f64 = 4096.0;
+
 /// Ranks the visible scans of an index.
 pub struct ScanRanking<'a, 'b> {
     pub config: &'b NodeConfig,
@@ -38,7 +43,7 @@ pub struct ScanRanking<'a, 'b> {
     pub ground_weight: f32,
     /// The requester's forecast, and the seconds since it was written.
     pub forecast: Option<(&'b RobotDemand, f32)>,
-    /// Multiplies the gain of a scan in a requested cell that `forecast` has no scan of. It does not count for `min_score`.
+    /// Multiplies the gain of a compact scan in a requested cell that `forecast` has no scan of, except for `min_score`.
     pub unmapped_factor: f32,
     /// Only higher scores are returned.
     pub min_score: f32,
@@ -60,6 +65,11 @@ fn compute_best_improvement(need: &TileNeed, tile: Tile, candidate: &Candidate, 
     let compute_improvement =
         |offset: usize| need.weights[offset] * (relative_value - values[usize::from(levels[offset])]);
     candidate.get_offsets(tile).into_iter().map(usize::from).map(compute_improvement).fold(0.0, f32::max)
+}
+
+fn is_compact(item: &Item) -> bool {
+    f64::from(item.size_bytes)
+        <= MAX_COMPACT_HEADER_BYTES + MAX_COMPACT_BYTES_PER_M2 * item.get_footprint().estimate_area_m2()
 }
 
 /// The gains of one scan.
@@ -159,7 +169,11 @@ impl<'a, 'b> ScanRanking<'a, 'b> {
                     let levels = &need.levels[candidate.kind_index()];
                     let is_unmapped =
                         |offset: u16| need.weights[usize::from(offset)] > 0.0 && levels[usize::from(offset)] == 0;
-                    let factor = if cells.iter().any(is_unmapped) { self.unmapped_factor } else { 1.0 };
+                    let factor = if cells.iter().any(is_unmapped) && is_compact(&candidate.item) {
+                        self.unmapped_factor
+                    } else {
+                        1.0
+                    };
                     gains.push(ScanGains { candidate, min_gain, ground_gain, ordering_gain: factor * ground_gain });
                 }
             }

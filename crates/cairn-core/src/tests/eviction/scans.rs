@@ -233,6 +233,10 @@ fn small_tiles_map_a_route_before_the_payloads_of_its_hazards_and_newer_tiles_fo
     };
     let share = measure_share(&list_first_deliveries(&[])) / measure_share(&items);
     assert!(share > 0.97, "7 MB bring {share} of the mapped ground");
+    let enlarge_scan = |item: &Arc<Item>| Arc::new(Item { size_bytes: 300_000, ..Item::clone(item) });
+    let with_clouds = Vec::from_iter(items[..160].iter().map(enlarge_scan).chain(items[160..].iter().cloned()));
+    let plan = plan_deliveries(&config, &with_clouds, &create_demand(area.search_region(), &[], &config.fleet));
+    assert!(plan[..50].iter().all(|item| item.kind == Some(HOLE)), "a point cloud overtakes the hazards");
     let older_scan = create_disc(1000, [0.0; 2], 3000.0, 48 * HOUR_MS);
     assert!(list_first_deliveries(&[older_scan]).iter().all(|item| item.kind == Some(HOLE)));
 }
