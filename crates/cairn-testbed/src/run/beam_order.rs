@@ -30,15 +30,45 @@ struct Transmission {
     size_bytes: u32,
 }
 
+/// How long a link needs for what has departed on it, at its full rate.
+#[derive(Clone, Copy)]
+struct Backlog {
+    /// The time of the latest departure that is no multicast, or else of the first.
+    since_s: f64,
+    /// What remained then, and what has been added since.
+    duration_s: f64,
+    /// When all of it is sent.
+    end_s: f64,
+}
+
 struct BeamLink {
     /// At the slowest of the contact's faults, net of loss.
     bytes_per_s: f64,
     /// A link may stall outside these. Empty for a half-duplex contact, whose robot decides how much it receives.
     working_periods_s: Vec<Range<f64>>,
-    /// The connection's latest departure, and how long all its departures still took then at `bytes_per_s`. Multicasts after the
-    /// first payload do not count.
-    backlog: Option<(f64, f64)>,
+    /// The probability that a packet to a group reaches the robot.
+    multicast_share: f64,
+    /// `None` until the connection's first payload.
+    backlog: Option<Backlog>,
     worst_overtaking: Option<Overtaking>,
+}
+
+impl BeamLink {
+    /// Returns the backlog before `departure`. A multicast takes the link only for the repair of what the robot misses: by further
+    /// packets to the group, and then by unicast.
+    fn add_to_backlog(&mut self, departure: Departure, beam_bytes_per_s: f64) -> Option<Backlog> {
+        let (time_s, size_bytes, share) = (departure.time_s, f64::from(departure.size_bytes), self.multicast_share);
+        let added_s = if departure.is_multicast {
+            size_bytes * (1.0 - share) * (1.0 / self.bytes_per_s + 1.0 / (share * beam_bytes_per_s))
+        } else {
+            size_bytes / self.bytes_per_s
+        };
+        let end_s = self.backlog.map_or(time_s, |backlog| backlog.end_s.max(time_s)) + added_s;
+        self.backlog.replace(match self.backlog.filter(|_| departure.is_multicast) {
+            Some(backlog) => Backlog { duration_s: backlog.duration_s + added_s, end_s, ..backlog },
+            None => Backlog { since_s: time_s, duration_s: end_s - time_s, end_s },
+        })
+    }
 }
 
 pub(super) struct BeamOrder {
@@ -66,9 +96,20 @@ impl BeamOrder {
             let mut periods_s = availability.list_usable_periods(contact, satellite);
             periods_s.retain(|_| !contact.is_half_duplex);
             let factors = periods_s.iter().map(|period_s| availability.get_rate_factor(contact, period_s.clone()));
-            let link_bytes_per_s = to_bytes_per_s(contact.get_rate_bps(satellite)) * factors.fold(1.0, f64::min);
-            let bytes_per_s = link_bytes_per_s.min(bytes_per_s) * f64::from(1.0 - contact.loss);
-            (index, BeamLink { bytes_per_s, working_periods_s: periods_s, backlog: None, worst_overtaking: None })
+            let (rate_factor, delivered_share) = (factors.fold(1.0, f64::min), f64::from(1.0 - contact.loss));
+            let link_bytes_per_s = to_bytes_per_s(contact.get_rate_bps(satellite)) * rate_factor;
+            let bytes_per_s = link_bytes_per_s.min(bytes_per_s) * delivered_share;
+            let multicast_share = rate_factor * delivered_share;
+            (
+                index,
+                BeamLink {
+                    bytes_per_s,
+                    working_periods_s: periods_s,
+                    multicast_share,
+                    backlog: None,
+                    worst_overtaking: None,
+                },
+            )
         });
         Some(Self { bytes_per_s, links: links.collect(), transmissions: VecDeque::new() })
     }
@@ -79,15 +120,10 @@ impl BeamOrder {
 
     /// The departures of all contacts must be added in the order polled.
     pub fn add_departure(&mut self, departure: Departure) {
-        let Departure { contact, observation, time_s, priority, ranked_s, size_bytes, is_multicast, .. } = departure;
+        let Departure { contact, observation, time_s, priority, ranked_s, size_bytes, .. } = departure;
         let Some(link) = self.links.get_mut(&contact) else { return };
-        let remaining_s =
-            link.backlog.map_or(0.0, |(previous_s, backlog_s)| (previous_s + backlog_s - time_s).max(0.0));
-        let backlog = (time_s, remaining_s + f64::from(size_bytes) / link.bytes_per_s);
-        let Some((previous_s, backlog_s)) = link.backlog else { return link.backlog = Some(backlog) };
-        if !is_multicast {
-            link.backlog = Some(backlog);
-        }
+        let previous = link.add_to_backlog(departure, self.bytes_per_s);
+        let Some(Backlog { since_s: previous_s, duration_s: backlog_s, .. }) = previous else { return };
 
         if link.working_periods_s.iter().any(|period_s| period_s.contains(&previous_s) && period_s.contains(&time_s)) {
             let (busy_s, queued_s) = (backlog_s / ASSURED_RATE_SHARE, ranked_s.max(previous_s));

@@ -117,12 +117,15 @@ fn order_applies_across_the_links_of_a_beam() {
 #[test]
 fn multicast_may_pass_a_higher_transfer_only_while_that_link_is_busy() {
     // `rover` gets `first_bytes` at 611 s, a payload of score 1 every 2 s, and one of score 2 at 660 s.
-    for (is_multicast, first_bytes, expected) in [
-        (true, 2_000_000, &[][..]),
-        (false, 2_000_000, &["sent out of order"]),
-        (true, 60_000, &["sent out of order on the beam"]),
+    for (is_multicast, first_bytes, faults, expected) in [
+        (true, 2_000_000, "", &[][..]),
+        (false, 2_000_000, "", &["sent out of order"]),
+        (true, 60_000, "", &["sent out of order on the beam"]),
+        // A slow link is busy with repairs.
+        (true, 60_000, "600,700,link_slow,rover,,0.8", &[]),
+        (true, 60_000, "600,700,link_slow,rover,,0.98", &["sent out of order on the beam"]),
     ] {
-        let mut builder = build_history(true, "");
+        let mut builder = build_history(true, faults);
         let lower = (1..24).map(|index| (610.0 + 2.0 * f64::from(index), 1.0, 250_000, is_multicast));
         let departures = [(611.0, 9.0, first_bytes, false)].into_iter().chain(lower).chain([(660.0, 2.0, 1000, false)]);
         for (index, (time_s, score, size_bytes, is_multicast)) in (0..).zip(departures) {
