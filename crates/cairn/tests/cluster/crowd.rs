@@ -1,5 +1,7 @@
 //! One pass over 100 robots, at real speed and size.
 
+use std::ops::Range;
+
 use cairn_model::fleet::{NodeId, Role};
 use cairn_testbed::cluster::{Cluster, ClusterOptions, build_demo_scenario};
 use cairn_testbed::scenario::{ContactRow, Fault, FaultKind, NodeRow, Notice, Observation, Scenario, Visit};
@@ -7,14 +9,14 @@ use cairn_testbed::scenario::{ContactRow, Fault, FaultKind, NodeRow, Notice, Obs
 use crate::{EXECUTABLE, reserve_cores};
 
 const ROBOT_COUNT: u16 = 100;
-const SATELLITE: NodeId = NodeId(ROBOT_COUNT);
 const PASS_START_S: f64 = 10.0;
 const DURATION_S: f64 = 50.0;
 
-/// Each robot has captured in some valleys of the demo, and intends to enter one. Four in five passes are slow.
-fn build_scenario() -> Scenario {
+/// Returns a scenario without captures that ends with one pass of a satellite over all robots, at 1% loss. The satellite's id
+/// follows theirs. Each robot intends to enter a valley of the demo.
+pub fn build_pass_scenario(robot_count: u16, pass_s: Range<f64>) -> Scenario {
     let demo = build_demo_scenario();
-    let robots = || (0..ROBOT_COUNT).map(NodeId);
+    let robots = || (0..robot_count).map(NodeId);
     let roles = robots().map(|_| Role::Robot).chain([Role::Satellite, Role::Station, Role::Station]);
     let build_node = |(index, role)| NodeRow {
         name: format!("node-{index}"),
@@ -23,10 +25,27 @@ fn build_scenario() -> Scenario {
         download_bytes_per_day: None,
     };
     let demo_pass = *demo.contacts.iter().find(|contact| contact.rate_ab_bps == 2_000_000).unwrap();
-    let pass = ContactRow { start_s: PASS_START_S, end_s: DURATION_S, loss: 0.01, ..demo_pass };
-    let captures = demo.observations.iter().filter(|observation| observation.size_bytes < 500_000);
-    let build_capture = |(capture, robot): (&Observation, NodeId)| Observation { time_s: 1.0, robot, ..*capture };
+    let pass = ContactRow { start_s: pass_s.start, end_s: pass_s.end, loss: 0.01, ..demo_pass };
     let notice = Some(Notice { declared_s: 2.0, expected_s: 3600.0, probability: None });
+    let mut scenario = Scenario {
+        nodes: roles.enumerate().map(build_node).collect(),
+        contacts: robots().map(|node_a| ContactRow { node_a, node_b: NodeId(robot_count), ..pass }).collect(),
+        observations: Vec::new(),
+        visits: robots()
+            .map(|robot| Visit { robot, area: robot.index() % demo.areas.len(), notice, entry_s: None })
+            .collect(),
+        ..demo
+    };
+    (scenario.settings.duration_s, scenario.settings.warmup_s) = (pass_s.end, 0.0);
+    scenario
+}
+
+/// Each robot has captured in some valleys of the demo. Four in five passes are slow.
+fn build_scenario() -> Scenario {
+    let robots = || (0..ROBOT_COUNT).map(NodeId);
+    let captures =
+        build_demo_scenario().observations.into_iter().filter(|observation| observation.size_bytes < 500_000);
+    let build_capture = |(capture, robot)| Observation { time_s: 1.0, robot, ..capture };
     let build_fault = |(node, rate_factor)| Fault {
         start_s: 0.0,
         end_s: Some(DURATION_S),
@@ -34,19 +53,11 @@ fn build_scenario() -> Scenario {
         kind: FaultKind::LinkSlow { peer: None, rate_factor },
     };
     let rate_factors = robots().zip([0.2, 0.25, 0.35, 0.5, 1.0].into_iter().cycle());
-    let mut scenario = Scenario {
-        nodes: roles.enumerate().map(build_node).collect(),
-        contacts: robots().map(|node_a| ContactRow { node_a, node_b: SATELLITE, ..pass }).collect(),
+    Scenario {
         observations: captures.zip(robots().cycle()).map(build_capture).collect(),
-        visits: robots()
-            .map(|robot| Visit { robot, area: robot.index() % demo.areas.len(), notice, entry_s: None })
-            .collect(),
-        beams: Default::default(),
         faults: rate_factors.filter(|(_, rate_factor)| *rate_factor < 1.0).map(build_fault).collect(),
-        ..demo
-    };
-    (scenario.settings.duration_s, scenario.settings.warmup_s) = (DURATION_S, 0.0);
-    scenario
+        ..build_pass_scenario(ROBOT_COUNT, PASS_START_S..DURATION_S)
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

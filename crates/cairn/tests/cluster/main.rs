@@ -1,5 +1,6 @@
 //! The launcher, on real processes.
 
+mod beam;
 mod crowd;
 mod hosts;
 mod lifecycle;
