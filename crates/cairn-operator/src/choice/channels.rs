@@ -73,9 +73,18 @@ impl ChannelLoads {
         &self.air_time_s
     }
 
+    /// Returns the robots on the satellite of `window` in each slot that it touches.
+    pub fn get_counts(&self, window: &Window) -> &[u16] {
+        &self.counts[window.satellite][get_slots(window)]
+    }
+
+    pub fn count_satellite_peak(&self, satellite: usize) -> usize {
+        self.counts[satellite].iter().copied().max().map_or(0, usize::from)
+    }
+
     /// Returns the most robots that the satellite of `window` serves at once during it.
     pub fn count_peak(&self, window: &Window) -> usize {
-        self.counts[window.satellite][get_slots(window)].iter().copied().max().map_or(0, usize::from)
+        self.get_counts(window).iter().copied().max().map_or(0, usize::from)
     }
 
     /// Returns the longest part of `window` with `robot_count` free channels, if it lasts `min_duration_s`.

@@ -5,8 +5,11 @@
 //! 2. [`satellites`] selects a few satellites for each group.
 //! 3. [`template`] chooses the passes of those satellites, and [`robots`] books them for all members.
 //! 4. [`stations`] points the stations' antennas at the satellites that have just served robots, or soon will.
+//!
+//! Where robots share a downlink, [`beams`] sets the size of groups, and adds a cost to passes that other groups have taken.
 
 mod availability;
+mod beams;
 mod carryover;
 mod channels;
 mod file;
@@ -38,6 +41,7 @@ pub use limits::{Limits, MAX_DURATION_S};
 pub use picture::draw_plan;
 pub use summary::{GroupSummary, LOST_SATELLITE_COUNT};
 
+use self::beams::BeamModel;
 use self::groups::Neighborhood;
 use self::summary::Schedule;
 use self::windows::{Window, WindowTable};
@@ -108,12 +112,13 @@ pub fn choose_plan(problem: &Problem<'_>) -> Result<Choice> {
         "the windows span {duration_s} s, and a plan lasts from 1 to {MAX_DURATION_S} s"
     );
     let table = WindowTable::new(problem);
+    let beams = BeamModel::new(problem, &table);
     let groups = Neighborhood::new(problem.robots).form_groups(
         &table.robots,
-        PREFERRED_GROUP_SIZE,
+        beams.as_ref().map_or(PREFERRED_GROUP_SIZE, |beams| beams.choose_group_size(problem, PREFERRED_GROUP_SIZE)),
         problem.limits.robot_channels,
     );
-    let (robot_contacts, lacks_channels) = sharing::share_channels(problem, &table, &groups);
+    let (robot_contacts, lacks_channels) = sharing::share_channels(problem, &table, beams.as_ref(), &groups);
     let batches = traffic::list_batches(problem, &table, &robot_contacts);
     let feeders = stations::schedule_stations(problem, &table, &batches);
 

@@ -4,6 +4,7 @@ use rayon::prelude::*;
 
 use super::Problem;
 use super::availability::Availability;
+use super::beams::BeamModel;
 use super::carryover::AirTimeLimit;
 use super::channels::ChannelLoads;
 use super::groups::Group;
@@ -29,6 +30,7 @@ const MIN_KEEPING_SHARE: f64 = 0.7;
 pub(super) fn schedule_robots(
     problem: &Problem<'_>,
     table: &WindowTable,
+    beams: Option<&BeamModel>,
     groups: &[Group],
     duty_cycle: f64,
     alignment: Alignment,
@@ -42,7 +44,8 @@ pub(super) fn schedule_robots(
     for group in groups {
         let template = loads.ignore_contacts(group.members.iter().map(|robot| &booked[*robot]), |loads| {
             let candidates = availability.list_candidates(group.get_leader(), loads, group.members.len());
-            Template::choose_passes(table, group, limits, alignment, candidates, loads.get_air_times_s())
+            let prices = beams.map(|beams| beams.price_group(loads, group.members.len()));
+            Template::choose_passes(table, group, limits, alignment, candidates, loads.get_air_times_s(), prices)
         });
         let plan_member = |robot: usize, loads: &ChannelLoads| {
             let (site, mut candidates) = (&table.robots[robot], availability.list_candidates(robot, loads, 1));

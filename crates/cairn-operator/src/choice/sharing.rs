@@ -2,6 +2,7 @@
 //! robots then first reserve the little air time that their gaps need, and book more in rounds.
 
 use super::Problem;
+use super::beams::BeamModel;
 use super::channels::ChannelLoads;
 use super::groups::Group;
 use super::robots::schedule_robots;
@@ -18,18 +19,27 @@ const RESERVE_FACTOR: f64 = 1.25;
 const START_STEP_S: usize = 10;
 
 /// Returns each robot's contacts, and whether any robot is underserved for lack of channels.
-pub(super) fn share_channels(problem: &Problem<'_>, table: &WindowTable, groups: &[Group]) -> (Vec<Vec<Window>>, bool) {
+pub(super) fn share_channels(
+    problem: &Problem<'_>,
+    table: &WindowTable,
+    beams: Option<&BeamModel>,
+    groups: &[Group],
+) -> (Vec<Vec<Window>>, bool) {
     let limits = &problem.limits;
     let kept: Vec<_> = table.robots.iter().map(|robot| robot.kept.clone()).collect();
-    let contacts = schedule_robots(problem, table, groups, limits.robot_duty_cycle, Alignment::Middle, kept.clone());
+    let book_all =
+        |booked| schedule_robots(problem, table, beams, groups, limits.robot_duty_cycle, Alignment::Middle, booked);
+    // In a second round, the first groups also avoid the beams of the last.
+    let contacts =
+        if beams.is_some() && groups.len() > 1 { book_all(book_all(kept.clone())) } else { book_all(kept.clone()) };
     if !lacks_channels(problem, table, &contacts) {
         return (contacts, false);
     }
     let lowest = (RESERVE_FACTOR * limits.get_min_duty_cycle()).min(limits.robot_duty_cycle);
     let duty_cycles = [lowest, lowest.midpoint(limits.robot_duty_cycle), limits.robot_duty_cycle];
-    let mut contacts = duty_cycles
-        .into_iter()
-        .fold(kept, |booked, duty_cycle| schedule_robots(problem, table, groups, duty_cycle, Alignment::Start, booked));
+    let mut contacts = duty_cycles.into_iter().fold(kept, |booked, duty_cycle| {
+        schedule_robots(problem, table, beams, groups, duty_cycle, Alignment::Start, booked)
+    });
     close_gaps(problem, table, &mut contacts);
     let lacks_channels = lacks_channels(problem, table, &contacts);
     (contacts, lacks_channels)

@@ -5,6 +5,7 @@ use std::ops::Range;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::beams::BeamPrices;
 use super::groups::Group;
 use super::limits::Limits;
 use super::satellites::{MIN_SATELLITE_COUNT, select_satellites};
@@ -20,6 +21,8 @@ const MAX_TEMPLATE_SURPLUS: f64 = 1.12;
 /// The windows of a group's satellites are cut until they offer only this many times its air time. More and shorter passes
 /// shorten the gaps.
 const CHOICE_FACTOR: f64 = 1.15;
+/// Until the windows are cut, a beam's cost is that of a contact of this many times the shortest.
+const TYPICAL_CONTACT_FACTOR: f64 = 1.45;
 /// The steps of the search for a group's satellites.
 const STEP_COUNT: u32 = 12_000;
 
@@ -88,6 +91,7 @@ impl Template {
         alignment: Alignment,
         mut candidates: Vec<Candidate>,
         booked_air_times_s: &[f64],
+        prices: Option<BeamPrices<'_>>,
     ) -> Self {
         let leader = group.get_leader();
         let kept = if group.incumbents.is_empty() { &[][..] } else { &table.robots[leader].kept };
@@ -101,8 +105,17 @@ impl Template {
         let pacing = Pacing::new(template_limits, table.duration_s, TEMPLATE_BURST_SHARE);
         let selection_costs = compute_selection_costs(&pacing, booked_air_times_s, &candidates, kept);
         let mut priced = candidates.clone();
-        priced.iter_mut().for_each(|candidate| candidate.cost_per_s += selection_costs[candidate.contact.satellite]);
+        let choose_part = |window: &Window, duration_s| {
+            let preferred = alignment.cut_window(window, duration_s);
+            prices.as_ref().map_or((preferred, 0.0), |prices| prices.choose_part(window, preferred))
+        };
+        let typical_s = (TYPICAL_CONTACT_FACTOR * limits.min_contact_s) as i32;
+        for Candidate { contact, cost_per_s, .. } in &mut priced {
+            *cost_per_s += selection_costs[contact.satellite] + choose_part(contact, typical_s).1;
+        }
         let step_count = match alignment {
+            // Beams make for many groups, and two rounds.
+            Alignment::Middle if prices.is_some() => STEP_COUNT / 3,
             Alignment::Middle => STEP_COUNT,
             // Scarce channels leave little to choose, and take several rounds.
             Alignment::Start => STEP_COUNT / 10,
@@ -120,8 +133,9 @@ impl Template {
         // Members must be able to trim the passes.
         let cutoff_s = cutoff_s.max(limits.get_min_contact_s() * 6 / 5);
         for Candidate { contact, cost_per_s, .. } in &mut candidates {
-            *contact = alignment.cut_window(contact, cutoff_s);
-            *cost_per_s += satellite_costs[contact.satellite];
+            let (part, beam_cost) = choose_part(contact, cutoff_s);
+            *contact = part;
+            *cost_per_s += satellite_costs[contact.satellite] + beam_cost;
         }
         candidates.extend(kept.iter().map(Candidate::from_previous));
         Self { alignment, passes: choose_sequence(&pacing, candidates), satellite_costs }

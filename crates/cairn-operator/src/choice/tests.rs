@@ -1,5 +1,6 @@
 use std::collections::BTreeMap;
 
+use cairn_model::plan::Beam;
 use geo::Point;
 use rand::{RngExt, SeedableRng};
 
@@ -20,6 +21,8 @@ struct Survey {
     satellite_count: usize,
     lost_satellites: Vec<NodeId>,
     limits: Limits,
+    /// That of every satellite.
+    beam: Option<Beam>,
 }
 
 /// Districts are 1,100 km apart.
@@ -43,6 +46,7 @@ impl Survey {
             satellite_count: 60,
             lost_satellites: Vec::new(),
             limits: LinkOptions::default().limits,
+            beam: None,
         }
     }
 
@@ -53,7 +57,8 @@ impl Survey {
         let options = LinkOptions { backbone_mbps: 0.0, ..LinkOptions::default() };
         let mut windows = predict_windows(&orbits, FIRST_SATELLITE, sites, EPOCH, period_s.end, &options).unwrap();
         windows.retain(|row| !self.lost_satellites.contains(&row.node_b));
-        let problem = Problem { previous, ..Problem::new(sites, &windows, period_s, self.limits) };
+        let beams = windows.iter().filter_map(|row| Some((row.node_b, self.beam?))).collect();
+        let problem = Problem { previous, beams, ..Problem::new(sites, &windows, period_s, self.limits) };
         let choice = choose_plan(&problem).unwrap();
         check_limits(&problem, &choice);
         choice
@@ -134,9 +139,10 @@ fn check_limits(problem: &Problem<'_>, choice: &Choice) {
 
 #[test]
 fn random_plans_and_their_revisions_keep_every_limit() {
-    for seed in 0..12 {
+    for seed in 0..16 {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
         let mut survey = Survey { satellite_count: [2, 12, 30, 60][seed as usize % 4], ..Survey::new() };
+        survey.beam = (seed >= 12).then_some(Beam { down_bps: 1_000_000, is_multicast: seed % 3 == 0 });
         survey.limits = Limits {
             robot_duty_cycle: [0.1, 0.222, 0.222, 0.5, 1.0][random.random_range(0..5)],
             robot_channels: [4, 12, 180][seed as usize % 3],
@@ -190,6 +196,43 @@ fn neighbors_share_the_passes_of_few_satellites_and_use_their_air_time() {
     }
     let [idle_s, busy_s] = feeder_times_s.map(|times_s| times_s.iter().sum::<f64>() / times_s.len() as f64);
     assert!(busy_s > 3.0 * idle_s, "{busy_s}, {idle_s}");
+}
+
+/// One district of 48 robots, 5 km apart, whose contacts have 2 Mbit/s.
+fn create_dense_survey(beam: Option<Beam>) -> Survey {
+    let locate_robot =
+        |index: u16| locate_district(0) + Point::new(0.13 * f64::from(index / 6), 0.045 * f64::from(index % 6));
+    let robots = (0..48).map(|index| Site { node: NodeId(index), location: locate_robot(index) }).collect();
+    Survey { robots, beam, ..Survey::new() }
+}
+
+/// Returns for how long satellites have any robot, in total.
+fn sum_busy_time_s(choice: &Choice) -> usize {
+    let passes = choice.contacts.iter().filter(|row| row.node_a.0 < FIRST_STATION);
+    let seconds = passes.flat_map(|row| (row.start_s as i32..row.end_s as i32).map(|time_s| (row.node_b, time_s)));
+    seconds.collect::<FxHashSet<_>>().len()
+}
+
+#[test]
+fn narrow_beams_spread_robots_over_satellites_and_multicast_less_so() {
+    let choose = |beam| create_dense_survey(beam).choose_checked(0.0..DAY_S / 2.0, &[]);
+    let [unicast, multicast, wide] = [(4_500_000, false), (4_500_000, true), (1_000_000_000, false)]
+        .map(|(down_bps, is_multicast)| choose(Some(Beam { down_bps, is_multicast })));
+    let independent = choose(None);
+    assert_eq!([&independent, &wide].map(|choice| choice.groups.len()), [1, 1]);
+    assert!((2..unicast.groups.len()).contains(&multicast.groups.len()), "{:?}", multicast.groups);
+    // Groups that took their passes without regard to each other would overlap in a fifth of them.
+    let busy_factor = sum_busy_time_s(&unicast) as f64 / sum_busy_time_s(&independent) as f64;
+    assert!(busy_factor > 0.9 * unicast.groups.len() as f64, "{busy_factor} for {} groups", unicast.groups.len());
+    assert!(unicast.groups.iter().all(|group| group.min_duty_cycle > 0.21 && group.shared_share > 0.9));
+}
+
+#[test]
+fn revision_under_beams_keeps_the_contacts() {
+    let survey = create_dense_survey(Some(Beam { down_bps: 4_000_000, is_multicast: false }));
+    let first = survey.choose_checked(0.0..DAY_S, &[]);
+    let revised = survey.choose_checked(0.0..DAY_S, &first.contacts);
+    assert_eq!(revised.contacts, first.contacts);
 }
 
 #[test]
