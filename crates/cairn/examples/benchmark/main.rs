@@ -10,6 +10,7 @@ mod queries;
 mod restarts;
 mod stations;
 mod support;
+mod valley;
 
 use std::path::PathBuf;
 
@@ -43,6 +44,8 @@ enum Command {
     Puts(puts::Arguments),
     /// Queries on a robot during a pass
     Queries(queries::Arguments),
+    /// Queries, listings, searches and exports on a node that holds the long history of one valley
+    Valley(valley::Arguments),
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -56,5 +59,6 @@ async fn main() -> anyhow::Result<()> {
         Command::Corruption(arguments) => corruption::measure_repair(&arguments, &executable).await,
         Command::Puts(arguments) => puts::measure_puts(&arguments, &executable).await,
         Command::Queries(arguments) => queries::measure_queries(&arguments, &executable).await,
+        Command::Valley(arguments) => valley::measure_valley(&arguments, &executable).await,
     }
 }
