@@ -1,39 +1,34 @@
 //! Runs: the small observations of one tile and period, in columns, for queries of a long history.
 //!
 //! A run groups its *entries* into *buckets* by kind and by the cell of their position. A bucket has the totals and the bounds
-//! of its entries, so that the [`Pruner`] reads the columns of few buckets. Nothing in a run depends on the time, on a kind's
-//! weight or half-life, or on whether it is distinct.
+//! of its entries, so that the [`Pruner`] reads the columns of few buckets. A run stays right whatever the time and the
+//! manifest's kinds become. Only its [occlusions](occlusion), which save time, depend on those.
 
 mod buckets;
+mod builder;
 mod contenders;
 mod depth_map;
 mod essentials;
+mod occlusion;
 mod pruner;
 mod ring;
 mod sample_points;
 mod sites;
 
-use std::cmp::Reverse;
-
 use bytes::{Buf, BufMut};
-use rustc_hash::FxHashMap;
 
 pub use self::buckets::RunReader;
+pub use self::builder::{EntryCells, RunBuilder, RunEntry};
 pub use self::pruner::{Pruner, SelectedItem};
-use self::ring::CellRings;
 use crate::Timestamp;
 use crate::alias::{Alias, StreamId};
-use crate::fleet::NodeId;
+use crate::fleet::{Fleet, NodeId};
 use crate::footprint::Outline;
-use crate::grid::{Cell, Coverage, Position, Resolution};
+use crate::grid::{Cell, Position, Resolution};
 use crate::ranking::prevent_underflow;
 use crate::shape::get_max_cell_radius_m;
 use crate::value::Kind;
 
-/// Nearer to a pole, flat maps would leave most tests undecided.
-const MAX_LATITUDE: f64 = 85.0;
-/// This many entries with one footprint get their own bucket, which one test decides.
-const MIN_UNIFORM_ENTRY_COUNT: usize = 4;
 /// An outline may exceed its observation's radius by less than this.
 const OUTLINE_MARGIN_M: f64 = 1.0;
 
@@ -113,7 +108,7 @@ impl Record for EntryExtent {
 struct EntryGrade {
     captured_at: Timestamp,
     importance: f32,
-    /// Its covered cells, among the [`CellRings`] of its bucket's cell.
+    /// Its covered cells, among the [`ring::CellRings`] of its bucket's cell.
     cell_bits: u64,
 }
 
@@ -172,38 +167,15 @@ struct Bucket {
     min_size_bytes: u32,
     max_radius_mm: u32,
     max_importance: f32,
-    /// An index into [`RunHeader::kind_names`].
-    kind_index: u32,
     /// That of every entry, or [`NodeId::OPERATOR`] if they differ.
     source: NodeId,
     max_cell_count: u8,
     has_outlines: bool,
+    /// Newer and more valuable entries of the run cover all the ground of each entry.
+    is_occluded: bool,
 }
 
 impl Bucket {
-    fn new(entries: &[BuiltEntry]) -> Self {
-        let (first, last) = (&entries[0], &entries[entries.len() - 1]);
-        let source = first.identity.alias.stream.source();
-        let has_one_source = entries.iter().all(|entry| entry.identity.alias.stream.source() == source);
-        let has_one_footprint = entries.iter().all(|entry| entry.footprint_hash == first.footprint_hash);
-        Self {
-            cell: first.cell,
-            footprint_hash: if has_one_footprint { first.footprint_hash } else { 0 },
-            cell_bits: entries.iter().fold(0, |bits, entry| bits | entry.grade.cell_bits),
-            oldest_at: last.grade.captured_at,
-            newest_at: first.grade.captured_at,
-            size_bytes: entries.iter().map(|entry| u64::from(entry.extent.size_bytes)).sum(),
-            entry_count: entries.len() as u32,
-            min_size_bytes: entries.iter().fold(u32::MAX, |size, entry| size.min(entry.extent.size_bytes)),
-            max_radius_mm: entries.iter().fold(0, |radius, entry| radius.max(entry.extent.radius_mm)),
-            max_importance: entries.iter().fold(0.0, |importance, entry| entry.grade.importance.max(importance)),
-            kind_index: first.kind_index,
-            source: if has_one_source { source } else { NodeId::OPERATOR },
-            max_cell_count: entries.iter().fold(0, |count, entry| count.max(entry.grade.cell_bits.count_ones() as u8)),
-            has_outlines: first.has_outline,
-        }
-    }
-
     /// Returns what to add to an entry's radius for a disc that contains its footprint.
     fn get_margin_m(&self) -> f64 {
         if self.has_outlines { OUTLINE_MARGIN_M } else { 0.0 }
@@ -221,7 +193,7 @@ impl Bucket {
 
 impl Record for Bucket {
     const COLUMN: Column = Column::Buckets;
-    const SIZE_BYTES: usize = 72;
+    const SIZE_BYTES: usize = 68;
 
     fn encode(&self, bytes: &mut Vec<u8>) {
         let times = [self.oldest_at, self.newest_at].map(i64::cast_unsigned);
@@ -229,11 +201,11 @@ impl Record for Bucket {
             bytes.put_u64_le(number);
         }
         let importance_bits = self.max_importance.to_bits();
-        for number in [self.entry_count, self.min_size_bytes, self.max_radius_mm, importance_bits, self.kind_index] {
+        for number in [self.entry_count, self.min_size_bytes, self.max_radius_mm, importance_bits] {
             bytes.put_u32_le(number);
         }
         bytes.put_u16_le(self.source.0);
-        bytes.put_slice(&[self.max_cell_count, self.has_outlines.into()]);
+        bytes.put_slice(&[self.max_cell_count, u8::from(self.has_outlines) | u8::from(self.is_occluded) << 1]);
     }
 
     #[inline]
@@ -249,20 +221,34 @@ impl Record for Bucket {
             min_size_bytes: bytes.get_u32_le(),
             max_radius_mm: bytes.get_u32_le(),
             max_importance: bytes.get_f32_le(),
-            kind_index: bytes.get_u32_le(),
             source: NodeId(bytes.get_u16_le()),
             max_cell_count: bytes.get_u8(),
-            has_outlines: bytes.get_u8() != 0,
+            has_outlines: bytes[0] & 1 != 0,
+            is_occluded: bytes[0] & 2 != 0,
         }
     }
+}
+
+/// The buckets of one kind, which are consecutive in their run.
+#[derive(Clone, prost::Message)]
+struct RunKind {
+    /// Not an index, because a later manifest may add a kind that is unknown now.
+    #[prost(string, tag = "1")]
+    name: String,
+    #[prost(uint32, tag = "2")]
+    bucket_count: u32,
+    #[prost(uint32, tag = "3")]
+    entry_count: u32,
+    /// That under which [`Bucket::is_occluded`] was found, or 0 for a kind that was distinct or unknown.
+    #[prost(double, tag = "4")]
+    half_life_s: f64,
 }
 
 /// What a query needs of a run before its columns.
 #[derive(Clone, prost::Message)]
 pub struct RunHeader {
-    /// Names, because a later manifest may add a kind that is unknown now.
-    #[prost(string, repeated, tag = "1")]
-    kind_names: Vec<String>,
+    #[prost(message, repeated, tag = "1")]
+    kinds: Vec<RunKind>,
     #[prost(uint32, tag = "2")]
     bucket_count: u32,
     /// Ascending. It includes those that [`RunBuilder::add_source`] has added.
@@ -272,6 +258,11 @@ pub struct RunHeader {
     newest_at: Timestamp,
     #[prost(uint32, tag = "5")]
     entry_count: u32,
+    /// No entry of these sources, and none that was captured later than that time, occludes another.
+    #[prost(uint32, repeated, tag = "6")]
+    revoked_sources: Vec<u32>,
+    #[prost(int64, tag = "7")]
+    newest_occluder_at: Timestamp,
 }
 
 impl RunHeader {
@@ -286,6 +277,24 @@ impl RunHeader {
         lengths[..column as usize].iter().sum()
     }
 
+    /// Returns whether the occlusions of `run_kind` hold for a query of `fleet` at `now`.
+    fn has_valid_occlusions(&self, run_kind: &RunKind, fleet: &Fleet, now: Timestamp) -> bool {
+        let is_accounted_for = |node: NodeId| !self.has_source(node) || self.revoked_sources.contains(&node.0.into());
+        fleet
+            .model
+            .get_kind(fleet.model.find_kind(&run_kind.name))
+            .is_some_and(|kind| kind.half_life_s == run_kind.half_life_s)
+            && self.newest_occluder_at <= now
+            && fleet.retractions.unconfirmed_sources.iter().all(|source| is_accounted_for(source.node))
+    }
+
+    /// Returns whether queries would be faster with a run that is built again, because the manifest has changed.
+    pub fn has_outdated_occlusions(&self, fleet: &Fleet) -> bool {
+        let is_scan =
+            |name: &str| fleet.model.get_kind(fleet.model.find_kind(name)).is_some_and(|kind| !kind.is_distinct);
+        self.kinds.iter().any(|kind| is_scan(&kind.name) && !self.has_valid_occlusions(kind, fleet, Timestamp::MAX))
+    }
+
     pub fn has_source(&self, node: NodeId) -> bool {
         self.sources.binary_search(&node.0.into()).is_ok()
     }
@@ -294,122 +303,6 @@ impl RunHeader {
 pub struct Run {
     pub header: RunHeader,
     pub bytes: Vec<u8>,
-}
-
-/// An observation that neither corrects another nor is corrected.
-pub struct RunEntry<'a> {
-    pub alias: Alias,
-    pub id_prefix: u64,
-    /// The reader's key, with `captured_at`, for [`RunReader::read_outline`].
-    pub arrival: i64,
-    pub captured_at: Timestamp,
-    pub kind_name: &'a str,
-    pub importance: f32,
-    pub size_bytes: u32,
-    pub position: Position,
-    pub radius_mm: u32,
-    pub outline: Option<&'a Outline>,
-}
-
-/// The cells of an observation that a run can hold.
-#[derive(Clone, Copy)]
-pub struct EntryCells {
-    /// That of its position.
-    pub cell: Cell,
-    cell_bits: u64,
-}
-
-struct BuiltEntry {
-    cell: Cell,
-    kind_index: u32,
-    has_outline: bool,
-    footprint_hash: u64,
-    extent: EntryExtent,
-    grade: EntryGrade,
-    identity: EntryIdentity,
-}
-
-pub struct RunBuilder {
-    resolution: Resolution,
-    header: RunHeader,
-    entries: Vec<BuiltEntry>,
-    rings: FxHashMap<Cell, CellRings>,
-}
-
-impl RunBuilder {
-    pub fn new(resolution: Resolution) -> Self {
-        Self { resolution, header: RunHeader::default(), entries: Vec::new(), rings: FxHashMap::default() }
-    }
-
-    pub fn count_entries(&self) -> usize {
-        self.entries.len()
-    }
-
-    /// Returns `None` if no run can hold an observation with this footprint and these `covered` cells.
-    pub fn encode_cells(&mut self, position: Position, radius_m: f64, covered: &Coverage) -> Option<EntryCells> {
-        if radius_m > get_max_entry_radius_m(self.resolution) || position.lat().abs() > MAX_LATITUDE {
-            return None;
-        }
-        let cell = Cell::from_position(position, self.resolution);
-        let cell_bits = self.rings.entry(cell).or_insert_with(|| CellRings::new(cell)).encode_cells(covered)?;
-        Some(EntryCells { cell, cell_bits })
-    }
-
-    /// Notes the source of an observation that is left out, because it is retracted.
-    pub fn add_source(&mut self, source: NodeId) {
-        if let Err(index) = self.header.sources.binary_search(&source.0.into()) {
-            self.header.sources.insert(index, source.0.into());
-        }
-    }
-
-    /// The caller adds each id once.
-    pub fn add_entry(&mut self, entry: &RunEntry, EntryCells { cell, cell_bits }: EntryCells) {
-        let &RunEntry { alias, id_prefix, arrival, captured_at, importance, size_bytes, position, radius_mm, .. } =
-            entry;
-        let names = &mut self.header.kind_names;
-        let kind_index = names.iter().position(|name| name == entry.kind_name).unwrap_or_else(|| {
-            names.push(entry.kind_name.into());
-            names.len() - 1
-        });
-        self.add_source(alias.stream.source());
-        let extent = EntryExtent { position, radius_mm, size_bytes };
-        self.entries.push(BuiltEntry {
-            cell,
-            kind_index: kind_index as u32,
-            has_outline: entry.outline.is_some(),
-            footprint_hash: hash_footprint(extent, entry.outline),
-            extent,
-            grade: EntryGrade { captured_at, importance, cell_bits },
-            identity: EntryIdentity { alias, id_prefix, arrival },
-        });
-    }
-
-    /// Returns the run of the entries so far, and starts an empty one.
-    pub fn take_run(&mut self) -> Run {
-        let (mut header, mut entries) = (std::mem::take(&mut self.header), std::mem::take(&mut self.entries));
-        let mut counts = FxHashMap::<_, usize>::default();
-        entries.iter().for_each(|entry| *counts.entry(entry.footprint_hash).or_default() += 1);
-        counts.retain(|_, count| *count >= MIN_UNIFORM_ENTRY_COUNT);
-        let get_bucket_key = |entry: &BuiltEntry| {
-            let uniform_hash = counts.contains_key(&entry.footprint_hash).then_some(entry.footprint_hash);
-            (entry.cell, entry.kind_index, entry.has_outline, uniform_hash)
-        };
-        entries.sort_by_cached_key(|entry| (get_bucket_key(entry), Reverse(entry.grade.captured_at)));
-        let mut bytes = Vec::new();
-        for members in entries.chunk_by(|left, right| get_bucket_key(left) == get_bucket_key(right)) {
-            Bucket::new(members).encode(&mut bytes);
-            header.bucket_count += 1;
-        }
-        header.entry_count = entries.len() as u32;
-        bytes.reserve_exact(
-            header.get_offset(Column::Identities) + entries.len() * EntryIdentity::SIZE_BYTES - bytes.len(),
-        );
-        entries.iter().for_each(|entry| entry.extent.encode(&mut bytes));
-        entries.iter().for_each(|entry| entry.grade.encode(&mut bytes));
-        entries.iter().for_each(|entry| entry.identity.encode(&mut bytes));
-        header.newest_at = entries.iter().map(|entry| entry.grade.captured_at).max().unwrap_or_default();
-        Run { header, bytes }
-    }
 }
 
 /// Returns a number other than 0. A robot chooses its footprints, so the hash is cryptographic.

@@ -21,6 +21,7 @@ use crate::footprint::Footprint;
 use crate::grid::{CellMask, Coverage, Region, TILE_CELL_COUNT, Tile};
 use crate::header_codec::Summary;
 use crate::item::Item;
+use crate::ranking::Omissions;
 use crate::shape::Shape;
 use crate::value::KindId;
 
@@ -175,6 +176,17 @@ impl<'a> KnownCoverage<'a> {
             let capture =
                 Capture { stream: item.alias.stream, id_prefix, kind, captured_at, importance, size_bytes, cells };
             self.add_capture(&capture, footprint, is_on_board);
+        }
+    }
+
+    /// Counts the payloads that a [`crate::item_run::Pruner`] has left out. None of them is the most valuable in a cell.
+    pub fn add_omissions(&mut self, omissions: &Omissions) {
+        for (KindAmounts { known, on_board, .. }, omitted) in self.amounts.iter_mut().zip(&omissions.by_kind) {
+            for amount in [known, on_board] {
+                amount.observation_count += omitted.item_count;
+                amount.size_bytes += omitted.size_bytes;
+                amount.value += omitted.uncovering_value;
+            }
         }
     }
 

@@ -31,6 +31,7 @@ use crate::fleet::{Assembler, Bundle, Keyring};
 use crate::handle::{NodeHandle, Reporter, Snapshot};
 use crate::link::{LinkManager, LinkSettings, TlsConfigs, bind_sockets};
 use crate::put::MAX_READ_AHEAD_PUT_COUNT;
+use crate::run_sealing::seal_runs_continuously;
 use crate::scrub::{retry_reads_periodically, scrub_periodically};
 use crate::supersession::poll_supersession;
 
@@ -156,6 +157,7 @@ impl Daemon {
         workers.spawn(poll_capacity(daemon.handle.clone(), poll_period));
         if role == Role::Station {
             workers.spawn(sample_catch_up(daemon.handle.clone()));
+            workers.spawn(seal_runs_continuously(daemon.handle.clone()));
         }
         workers.spawn(retry_reads_periodically(daemon.handle.clone()));
         workers.spawn(scrub_periodically(daemon.handle.clone(), config.data_directory.clone(), config.storage_bytes));

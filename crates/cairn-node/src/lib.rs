@@ -23,6 +23,7 @@ mod missed_passes;
 mod pins;
 mod process;
 mod put;
+mod run_sealing;
 mod scrub;
 mod supersession;
 

@@ -13,6 +13,7 @@ use cairn_model::envelope::find_header_bytes;
 use cairn_model::fleet::Retractions;
 use cairn_model::footprint::{Footprint, Outline};
 use cairn_model::item::Item;
+use cairn_model::item_run::SelectedItem;
 use cairn_model::observation::ObservationId;
 use cairn_model::query_area::{Matcher, QueryArea, RESERVED_ITEM_COUNT};
 use cairn_model::value::{KindId, ValueModel};
@@ -24,6 +25,7 @@ use crate::headers::{HeaderArena, HeaderKey};
 use crate::index::corrections::{StoredCorrection, find_corrections};
 use crate::index::headers::{find_header_envelope, read_completeness};
 use crate::index::item_row::{ItemRow, decode_id_prefix, get_item_bytes};
+use crate::index::runs::{RowKey, count_sealed_rows};
 use crate::index::tiles::{Holding, list_search_keys};
 use crate::store::Store;
 
@@ -47,6 +49,8 @@ pub struct ScanFilter<'a> {
     pub retractions: Option<&'a Retractions>,
     /// Payloads that count as deleted already, so that their headers are offered instead.
     pub deleted_payloads: Option<&'a AliasSet>,
+    /// If the area's runs have more rows, the scan fails at once with [`StoreError::ScanStopped`].
+    pub max_sealed_row_count: Option<usize>,
 }
 
 impl ScanFilter<'_> {
@@ -55,7 +59,7 @@ impl ScanFilter<'_> {
             || self.retractions.is_some_and(|retractions| row.is_retracted(retractions))
     }
 
-    fn is_deleted(&self, alias: Alias) -> bool {
+    pub(crate) fn is_deleted(&self, alias: Alias) -> bool {
         self.deleted_payloads.is_some_and(|aliases| aliases.contains(alias))
     }
 }
@@ -79,6 +83,11 @@ impl ScannedItem {
 pub trait ItemSink {
     /// Returns whether it accepts `item`.
     fn accept_item(&mut self, item: ScannedItem) -> bool;
+
+    /// Precedes the items of `row_count` rows. If it returns false, the scan fails with [`StoreError::ScanStopped`].
+    fn accept_rows(&mut self, _row_count: usize) -> bool {
+        true
+    }
 
     /// Is called once, between the last payload and the first header.
     fn end_payloads(&mut self) {}
@@ -121,6 +130,12 @@ pub struct AreaScan {
 }
 
 impl AreaScan {
+    /// Appends the row of an entry of a run.
+    pub fn add_entry(&mut self, SelectedItem { item, arrival, .. }: &SelectedItem) {
+        let (alias, id_prefix, holding) = (item.alias, item.id_prefix, Holding::Payload);
+        self.rows.push(ScannedRow { alias, holding, id_prefix, arrival: *arrival, header: None, is_verified: false });
+    }
+
     pub(crate) fn add_row(
         &mut self,
         snapshot: &Connection,
@@ -185,6 +200,11 @@ fn read_rows(
 ) -> Result<()> {
     let keys = list_search_keys(area.search_region(), area.resolution());
     let min_captured_at = filter.captured_since.unwrap_or(Timestamp::MIN);
+    if let Some(max_count) = filter.max_sealed_row_count
+        && count_sealed_rows(snapshot, &keys, min_captured_at)? > max_count
+    {
+        return Err(StoreError::ScanStopped);
+    }
     let mut batch_bytes = MIN_BATCH_BYTES;
     for holding in [Holding::Payload, Holding::Header] {
         let mut statement = snapshot.prepare_cached(&format!(
@@ -210,7 +230,7 @@ fn read_rows(
 }
 
 /// The state of one scan.
-struct Scanner<'a, S> {
+pub(crate) struct Scanner<'a, S> {
     model: &'a ValueModel,
     filter: ScanFilter<'a>,
     matcher: Matcher<'a>,
@@ -223,7 +243,7 @@ struct Scanner<'a, S> {
 }
 
 impl<'a, S: ItemSink> Scanner<'a, S> {
-    fn new(model: &'a ValueModel, area: &'a QueryArea, filter: ScanFilter<'a>, sink: S) -> Self {
+    pub(crate) fn new(model: &'a ValueModel, area: &'a QueryArea, filter: ScanFilter<'a>, sink: S) -> Self {
         Self {
             model: filter.model.unwrap_or(model),
             filter,
@@ -237,8 +257,12 @@ impl<'a, S: ItemSink> Scanner<'a, S> {
 
     fn scan_batch(&mut self, RowBatch { holding, rows, items, is_last_of_table }: RowBatch) -> Result<()> {
         let mut items = &items[..];
-        for row in &rows {
-            self.scan_row(holding, row, items.split_off(..row.item_bytes).expect("the batch has each item"))?;
+        if !self.sink.accept_rows(rows.len()) {
+            return Err(StoreError::ScanStopped);
+        }
+        for EncodedRow { item_bytes, captured_at, arrival } in rows {
+            let bytes = items.split_off(..item_bytes).expect("the batch has each item");
+            self.scan_row(RowKey { holding, captured_at, arrival }, bytes)?;
         }
         if is_last_of_table && holding == Holding::Payload {
             self.sink.end_payloads();
@@ -246,7 +270,12 @@ impl<'a, S: ItemSink> Scanner<'a, S> {
         Ok(())
     }
 
-    fn scan_row(&mut self, holding: Holding, row: &EncodedRow, bytes: &[u8]) -> Result<()> {
+    pub(crate) fn into_scan(self) -> AreaScan {
+        self.scan
+    }
+
+    pub(crate) fn scan_row(&mut self, row: RowKey, bytes: &[u8]) -> Result<()> {
+        let holding = row.holding;
         // Most headers are those of payloads that were just read.
         if holding == Holding::Header && self.decided_ids.contains(&decode_id_prefix(bytes)?) {
             return Ok(());
@@ -321,26 +350,33 @@ impl Store {
         (read_index, match_rows)
     }
 
-    /// Adds to the result of `scan_rows` what depends on its items, or must be of their snapshot.
     fn scan_snapshot(
         &self,
         filter: ScanFilter<'_>,
         scan_rows: impl FnOnce(&Connection) -> Result<AreaScan>,
     ) -> Result<AreaScan> {
-        let fleet = self.volume().get_fleet();
         self.volume().removals.enable();
         self.read_index(|connection| {
             let snapshot = connection.unchecked_transaction()?;
-            let mut scan = scan_rows(&snapshot)?;
-            scan.read_missing_headers(&snapshot, 0)?;
-            let id_prefixes = scan.rows.iter().map(|row| row.id_prefix);
-            let retractions = filter.retractions.unwrap_or(&fleet.retractions);
-            Ok(AreaScan {
-                corrections: find_corrections(&snapshot, id_prefixes, retractions)?,
-                completeness: read_completeness(&snapshot)?,
-                last_arrival: read_last_arrival(&snapshot)?,
-                ..scan
-            })
+            self.complete_scan(&snapshot, filter, scan_rows(&snapshot)?)
+        })
+    }
+
+    /// Adds to `scan` what depends on its items, or must be of their snapshot.
+    pub(crate) fn complete_scan(
+        &self,
+        snapshot: &Connection,
+        filter: ScanFilter,
+        mut scan: AreaScan,
+    ) -> Result<AreaScan> {
+        let fleet = self.volume().get_fleet();
+        scan.read_missing_headers(snapshot, 0)?;
+        let id_prefixes = scan.rows.iter().map(|row| row.id_prefix);
+        Ok(AreaScan {
+            corrections: find_corrections(snapshot, id_prefixes, filter.retractions.unwrap_or(&fleet.retractions))?,
+            completeness: read_completeness(snapshot)?,
+            last_arrival: read_last_arrival(snapshot)?,
+            ..scan
         })
     }
 

@@ -32,6 +32,7 @@ pub struct FinishedWrite {
 }
 
 pub type PackChange = Box<dyn Fn(&mut Group) -> Result<()> + Send>;
+pub type RunChange = Box<dyn Fn(&rusqlite::Connection) -> Result<()> + Send>;
 
 pub enum Change {
     Write(Box<FinishedWrite>),
@@ -46,6 +47,7 @@ pub enum Change {
     /// Indexes a retained record that has been verified.
     Restoration(Box<RecordHead>),
     Packs(PackChange),
+    Runs(RunChange),
 }
 
 /// What a [`Change::Write`] or a [`Change::Headers`] achieved.
@@ -98,6 +100,7 @@ impl Group<'_, '_> {
             }
             Change::Quarantine { row, is_corrupt } => self.apply_quarantine(row, *is_corrupt),
             Change::Restoration(head) => self.apply_restoration(head),
+            Change::Runs(change) => change(self.index.connection).map(|()| Ok(Outcome::default())),
             Change::Packs(change) => change(self).map(|()| Ok(Outcome::default())),
         }
     }

@@ -57,6 +57,8 @@ pub enum StoreError {
     IndexWriteLost,
     #[error("the archive's object store is unavailable: {0}")]
     ArchiveUnavailable(String),
+    #[error("the scan has stopped at its caller's limit")]
+    ScanStopped,
     #[error("disk operation failed: {0}")]
     Io(Arc<io::Error>),
 }

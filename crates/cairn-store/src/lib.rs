@@ -42,6 +42,7 @@ mod region;
 mod removal_log;
 mod repair;
 mod retention;
+mod runs;
 mod scrub;
 mod segment_reader;
 mod segments;
@@ -75,6 +76,7 @@ pub use packs::{
 pub use payload::PayloadReader;
 pub use quarantine::QuarantineSummary;
 pub use repair::{RepairReport, check_directory, repair_directory, visit_indexed_packs};
+pub use runs::{RunLimits, RunPages, RunScan, RunSealer, SealerProgress};
 pub use scrub::{DamageReport, ScrubReport};
 pub use store::Store;
 pub use writer::{PutWriter, ReceptionWriter, StoredPayload};

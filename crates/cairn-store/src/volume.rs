@@ -1,6 +1,6 @@
 //! The state that all threads of an open store share, and the ownership of space by writes in progress.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use cairn_model::alias::Alias;
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::Fleet;
+use cairn_model::grid::Tile;
 use cairn_model::storage::{StorageClass, get_allocated_bytes};
 use parking_lot::{Condvar, Mutex, RwLock};
 
@@ -52,6 +53,8 @@ pub struct Volume {
     pub unreadable: Mutex<BTreeMap<Alias, u64>>,
     pub retained: Mutex<RetainedRanges>,
     pub removals: RemovalLog,
+    /// The keys of the spatial index whose lack of runs has slowed a query.
+    pub requested_run_keys: Mutex<BTreeSet<Tile>>,
     /// The removals of corrupt or unreadable payloads that have been submitted, and not refused.
     pub quarantine_count: AtomicU64,
     /// The id prefixes and times of the latest of those submissions, oldest first.
@@ -120,6 +123,7 @@ impl Volume {
             unreadable: Mutex::default(),
             retained: Mutex::default(),
             removals: RemovalLog::default(),
+            requested_run_keys: Mutex::default(),
             quarantine_count: AtomicU64::new(0),
             recent_quarantines: Mutex::default(),
             acknowledged_quarantine_count: AtomicU64::new(0),

@@ -6,7 +6,7 @@ use geo::Coord;
 use rustc_hash::FxHashMap;
 
 use super::sites::Sites;
-use super::{Bucket, Column, EntryExtent, EntryGrade, EntryIdentity, Record, RunHeader};
+use super::{Bucket, Column, EntryExtent, EntryGrade, EntryIdentity, Record, RunHeader, RunKind};
 use crate::Timestamp;
 use crate::fleet::Fleet;
 use crate::footprint::Outline;
@@ -114,20 +114,33 @@ impl<'a, R: RunReader> BucketReader<'a, R> {
     }
 
     /// Replaces `near_buckets` with those of one run.
-    pub fn load_buckets(&mut self, run_index: u32, near_buckets: &mut Vec<NearBucket>) -> Result<(), R::Error> {
-        let (header, query) = (&self.headers[run_index as usize], self.query);
-        let kinds: Vec<_> = header.kind_names.iter().map(|name| self.fleet.model.find_kind(name)).collect();
-        let (indexes, mut end_index) = (0..header.bucket_count, 0);
+    pub fn load_buckets(
+        &mut self,
+        run_index: u32,
+        now: Timestamp,
+        near_buckets: &mut Vec<NearBucket>,
+    ) -> Result<(), R::Error> {
+        let (mut first_bucket, mut first_entry, query) = (0, 0, self.query);
         near_buckets.clear();
-        near_buckets.extend(self.iter_records(run_index, indexes)?.map(|bucket: Bucket| {
-            let first_index = end_index;
-            end_index += bucket.entry_count;
-            let kind = kinds.get(bucket.kind_index as usize).copied().flatten();
-            NearBucket { bucket, run_index, first_index, site_index: 0, kind }
-        }));
+        for kind_index in 0..self.headers[run_index as usize].kinds.len() {
+            let header = &self.headers[run_index as usize];
+            let run_kind @ &RunKind { bucket_count, entry_count, .. } = &header.kinds[kind_index];
+            let kind = self.fleet.model.find_kind(&run_kind.name);
+            let has_valid_occlusions = header.has_valid_occlusions(run_kind, self.fleet, now);
+            let (indexes, mut end_index) = (first_bucket..first_bucket + bucket_count, first_entry);
+            (first_bucket, first_entry) = (indexes.end, first_entry + entry_count);
+            if query.includes_kind(kind) {
+                near_buckets.extend(self.iter_records(run_index, indexes)?.map(|mut bucket: Bucket| {
+                    let first_index = end_index;
+                    end_index += bucket.entry_count;
+                    bucket.is_occluded &= has_valid_occlusions;
+                    NearBucket { bucket, run_index, first_index, site_index: 0, kind }
+                }));
+            }
+        }
         let (sites, resolution) = (&mut self.sites, self.area.resolution());
         near_buckets.retain_mut(|near| {
-            let is_queried = query.includes_kind(near.kind) && Some(near.bucket.newest_at) >= query.since;
+            let is_queried = Some(near.bucket.newest_at) >= query.since;
             let Some(site_index) = is_queried.then(|| sites.find_index(near.bucket.cell)).flatten() else {
                 return false;
             };

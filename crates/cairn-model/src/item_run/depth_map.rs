@@ -19,8 +19,27 @@ const PATCH_WIDTH: usize = 32;
 /// Exceeds the margins by which `shape::cover` widens footprints and the ground.
 const MARGIN_M: f64 = 1.5;
 
-/// The depth of a square outside the ground is infinite.
-type Patch = [[f32; PATCH_WIDTH]; PATCH_WIDTH];
+/// Finding a patch's open squares again takes about as long as visiting this many spans.
+const MAX_VISITED_SPAN_COUNT: u32 = 48;
+
+struct Patch {
+    /// By row and column. The depth of a square outside the ground is infinite.
+    depths: [[f32; PATCH_WIDTH]; PATCH_WIDTH],
+    /// By row: a superset of the squares whose depths are at most `open_depth`. Most tests end at these.
+    open_bits: [u32; PATCH_WIDTH],
+    open_depth: f32,
+    visited_span_count: u32,
+}
+
+impl Patch {
+    fn find_open_squares(&mut self, open_depth: f32) {
+        let to_bits = |depths: &[f32; PATCH_WIDTH]| {
+            (0..PATCH_WIDTH).fold(0, |bits, column| bits | if depths[column] <= open_depth { 1 << column } else { 0 })
+        };
+        (self.open_bits, self.open_depth, self.visited_span_count) =
+            (self.depths.each_ref().map(to_bits), open_depth, 0);
+    }
+}
 
 /// A disc in the coordinates of the squares, in which it is an ellipse.
 #[derive(Clone, Copy)]
@@ -72,7 +91,8 @@ fn floor(number: f64) -> i32 {
 
 /// The squares of one ground.
 struct Grid<'a> {
-    ground: &'a Shape,
+    /// `None` is everywhere.
+    ground: Option<&'a Shape>,
     origin: Position,
     /// The size of a square, in units of longitude and latitude.
     square_units: Coord,
@@ -92,33 +112,46 @@ impl Grid<'_> {
     }
 
     fn build_patch(&self, (patch_column, patch_row): (i32, i32)) -> Box<Patch> {
-        let half_width = PATCH_WIDTH as f64 / 2.0;
+        let mut patch = Box::new(Patch {
+            depths: [[f32::NEG_INFINITY; PATCH_WIDTH]; PATCH_WIDTH],
+            open_bits: [u32::MAX; PATCH_WIDTH],
+            open_depth: f32::MAX,
+            visited_span_count: 0,
+        });
+        let (Some(ground), half_width) = (self.ground, PATCH_WIDTH as f64 / 2.0) else { return patch };
         let corner = Coord { x: f64::from(patch_column), y: f64::from(patch_row) } * PATCH_WIDTH as f64;
         let map = FlatMap::new(self.get_position(corner + Coord { x: half_width, y: half_width }));
         let size_m = self.get_size_m(&map);
         let diagonal_m = size_m.x.hypot(size_m.y);
         let radius_m = diagonal_m / 2.0 + MARGIN_M;
-        let ground = LocalShape::new(self.ground, &map, half_width * diagonal_m, radius_m);
+        let ground = LocalShape::new(ground, &map, half_width * diagonal_m, radius_m);
         let compute_depth = |column: usize, row: usize| {
             let [x, y] = [column, row].map(|index| index as f64 + 0.5 - half_width);
             let contact = ground.test_disc(Coord { x: x * size_m.x, y: y * size_m.y }, radius_m);
             if contact == Contact::Disjoint { f32::INFINITY } else { f32::NEG_INFINITY }
         };
-        Box::new(std::array::from_fn(|row| std::array::from_fn(|column| compute_depth(column, row))))
+        patch.depths = std::array::from_fn(|row| std::array::from_fn(|column| compute_depth(column, row)));
+        patch.find_open_squares(f32::MAX);
+        patch
     }
 }
 
 pub struct DepthMap<'a> {
     grid: Grid<'a>,
     patches: FxHashMap<(i32, i32), Box<Patch>>,
+    expected_depth: f32,
 }
 
 impl<'a> DepthMap<'a> {
-    /// `origin` is a position near `ground`, and not at a pole.
-    pub fn new(ground: &'a Shape, origin: Position, resolution: Resolution) -> Self {
+    /// `origin` is a position near the footprints, and not at a pole. Without a `ground`, every square counts.
+    pub fn new(ground: Option<&'a Shape>, origin: Position, resolution: Resolution) -> Self {
         let height_m = resolution.edge_length_m() / SQUARES_PER_EDGE;
         let square_units = Coord { x: 1.0 / FlatMap::new(origin).get_x_scale(), y: 1.0 } * (height_m / METRES_PER_UNIT);
-        Self { grid: Grid { ground, origin, square_units, height_m }, patches: FxHashMap::default() }
+        Self {
+            grid: Grid { ground, origin, square_units, height_m },
+            patches: FxHashMap::default(),
+            expected_depth: f32::MAX,
+        }
     }
 
     /// The centre of `map` is near `position`.
@@ -133,11 +166,11 @@ impl<'a> DepthMap<'a> {
     }
 
     /// Passes the squares that `find_columns` returns for each row of `ellipse` to `visit`, with the column and the row of
-    /// the first. Stops, and returns false, if `visit` does.
+    /// the first. It may leave out those whose depths exceed `depth`. Stops, and returns false, if `visit` does.
     #[inline]
     fn visit_spans(
         &mut self,
-        ellipse: Ellipse,
+        (ellipse, depth): (Ellipse, f32),
         find_columns: impl Fn(&Ellipse, i32) -> (i32, i32),
         mut visit: impl FnMut(&mut [f32], i32, i32) -> bool,
     ) -> bool {
@@ -147,17 +180,38 @@ impl<'a> DepthMap<'a> {
             for patch_column in columns.start().div_euclid(WIDTH)..=columns.end().div_euclid(WIDTH) {
                 let (key, west, south) = ((patch_column, patch_row), patch_column * WIDTH, patch_row * WIDTH);
                 let patch = self.patches.entry(key).or_insert_with(|| self.grid.build_patch(key));
+                if patch.visited_span_count >= MAX_VISITED_SPAN_COUNT {
+                    patch.find_open_squares(self.expected_depth);
+                }
+                let clip_span =
+                    |(start, end): (i32, i32)| ((start - west).clamp(0, WIDTH), (end - west).clamp(0, WIDTH));
+                let to_bits = |(start, end): (i32, i32)| ((1_u64 << end) - 1) as u32 & (u64::MAX << start) as u32;
+                let column_bits = to_bits(clip_span((*columns.start(), columns.end() + 1)));
+                let unknown_bits = if depth <= patch.open_depth { 0 } else { u32::MAX };
                 for row in south.max(*rows.start())..(south + WIDTH).min(rows.end() + 1) {
-                    let (start, end) = find_columns(&ellipse, row);
-                    let (start, end) = (start.max(west), end.min(west + WIDTH));
-                    let depths = &mut patch[(row - south) as usize];
-                    if start < end && !visit(&mut depths[(start - west) as usize..(end - west) as usize], start, row) {
+                    let row_index = (row - south) as usize;
+                    let open_bits = (patch.open_bits[row_index] | unknown_bits) & column_bits;
+                    if open_bits == 0 {
+                        continue;
+                    }
+                    let span_bits = open_bits & to_bits(clip_span(find_columns(&ellipse, row)));
+                    if span_bits == 0 {
+                        continue;
+                    }
+                    let (start, end) = (span_bits.trailing_zeros() as usize, span_bits.ilog2() as usize + 1);
+                    patch.visited_span_count += 1;
+                    if !visit(&mut patch.depths[row_index][start..end], west + start as i32, row) {
                         return false;
                     }
                 }
             }
         }
         true
+    }
+
+    /// Says that the next precedences are at most `precedence`. It changes only the speed.
+    pub fn expect_precedence(&mut self, precedence: f64) {
+        self.expected_depth = (precedence as f32).next_up();
     }
 
     /// `tolerance_m` is that of `map` for the disc. So it is in the following methods.
@@ -170,19 +224,23 @@ impl<'a> DepthMap<'a> {
     ) -> bool {
         let depth = (precedence as f32).next_up();
         let ellipse = self.build_ellipse(map, position, radius_m + tolerance_m + MARGIN_M);
-        // A fold has no branch, and so is vectorized.
-        let is_span_hidden =
-            |span: &mut [f32], _, _| span.iter().fold(true, |is_hidden, other| is_hidden & (*other > depth));
-        self.visit_spans(ellipse, Ellipse::find_touched_columns, is_span_hidden)
+        let is_span_hidden = |span: &mut [f32], _, _| span.iter().all(|other| *other > depth);
+        self.visit_spans((ellipse, depth), Ellipse::find_touched_columns, is_span_hidden)
     }
 
-    /// Returns a precedence below which every disc inside the given one is hidden.
-    pub fn find_min_depth(&mut self, (map, tolerance_m): (&FlatMap, f64), position: Position, radius_m: f64) -> f64 {
+    /// Returns a precedence below which every disc inside the given one is hidden. It need not exceed `max_precedence` by
+    /// more than rounding.
+    pub fn find_min_depth(
+        &mut self,
+        (map, tolerance_m): (&FlatMap, f64),
+        (position, radius_m): (Position, f64),
+        max_precedence: f64,
+    ) -> f64 {
         let ellipse = self.build_ellipse(map, position, radius_m + tolerance_m + MARGIN_M);
-        let mut min_depth = f32::INFINITY;
-        self.visit_spans(ellipse, Ellipse::find_touched_columns, |span, _, _| {
+        let mut min_depth = (max_precedence as f32).next_up();
+        self.visit_spans((ellipse, min_depth), Ellipse::find_touched_columns, |span, _, _| {
             min_depth = span.iter().fold(min_depth, |min, depth| if *depth < min { *depth } else { min });
-            true
+            min_depth > f32::NEG_INFINITY
         });
         min_depth.into()
     }
@@ -194,9 +252,9 @@ impl<'a> DepthMap<'a> {
         radius_m: f64,
         precedence: f64,
     ) {
-        let (depth, ellipse) =
-            ((precedence as f32).next_down(), self.build_ellipse(map, position, radius_m - tolerance_m));
-        self.visit_spans(ellipse, Ellipse::find_covered_columns, |span, _, _| {
+        let depth = (precedence as f32).next_down();
+        let ellipse = self.build_ellipse(map, position, radius_m - tolerance_m);
+        self.visit_spans((ellipse, depth), Ellipse::find_covered_columns, |span, _, _| {
             span.iter_mut().for_each(|other| *other = if depth > *other { depth } else { *other });
             true
         });
@@ -208,7 +266,7 @@ impl<'a> DepthMap<'a> {
         let (ellipse, size_m) = (self.build_ellipse(&map, position, radius_m), self.grid.get_size_m(&map));
         let square_radius_m = size_m.x.hypot(size_m.y) / 2.0;
         let local = LocalShape::new(shape, &map, radius_m, square_radius_m);
-        self.visit_spans(ellipse, Ellipse::find_covered_columns, |span, first_column, row| {
+        self.visit_spans((ellipse, depth), Ellipse::find_covered_columns, |span, first_column, row| {
             for (other, column) in span.iter_mut().zip(first_column..).filter(|(other, _)| depth > **other) {
                 let offset = Coord { x: f64::from(column) + 0.5, y: f64::from(row) + 0.5 } - ellipse.centre;
                 if local.contains_disc(Coord { x: offset.x * size_m.x, y: offset.y * size_m.y }, square_radius_m) {

@@ -38,8 +38,6 @@ struct Front {
 struct SiteDepth {
     reach_m: f64,
     min_depth: f64,
-    /// The length of [`Essentials::front`] at that time.
-    front_count: usize,
 }
 
 /// The state for a kind that is not distinct.
@@ -62,23 +60,21 @@ impl Visibility<'_> {
         self.by_footprint.get(&hash).copied().unwrap_or(f64::NEG_INFINITY)
     }
 
-    /// Returns a precedence below which every entry of `near` is hidden. It is as high as is known only if that is not
-    /// above `max_precedence`.
-    fn find_threshold(&mut self, site: &Site, near: &NearBucket, bounds: (f64, f64), front_count: usize) -> f64 {
-        let (reach_m, max_precedence) = bounds;
+    /// Returns a precedence below which every entry of `near` is hidden. `max_precedence` is at least theirs.
+    fn find_threshold(&mut self, site: &Site, near: &NearBucket, reach_m: f64, max_precedence: f64) -> f64 {
+        self.depth_map.expect_precedence(max_precedence - self.base_precedence);
         let footprint_precedence = self.get_footprint_precedence(near.bucket.footprint_hash);
         if self.by_site.len() <= near.site_index as usize {
             self.by_site.resize(near.site_index as usize + 1, None);
         }
         let cached = &mut self.by_site[near.site_index as usize];
-        let is_sufficient = |depth: &SiteDepth| {
-            depth.reach_m >= reach_m && (depth.front_count == front_count || depth.min_depth > max_precedence)
-        };
+        let is_sufficient = |depth: &SiteDepth| depth.reach_m >= reach_m && depth.min_depth > max_precedence;
         if max_precedence >= footprint_precedence && !cached.as_ref().is_some_and(is_sufficient) {
             // The next buckets of the site have slightly larger footprints.
             let reach_m = (reach_m + 5.0).max(cached.map_or(0.0, |depth| depth.reach_m.min(1.1 * reach_m)));
-            let min_depth = self.depth_map.find_min_depth((&site.map, site.tolerance_m), site.centre, reach_m);
-            *cached = Some(SiteDepth { reach_m, min_depth: min_depth + self.base_precedence, front_count });
+            let (map, max_depth) = ((&site.map, site.tolerance_m), max_precedence - self.base_precedence);
+            let min_depth = self.depth_map.find_min_depth(map, (site.centre, reach_m), max_depth);
+            *cached = Some(SiteDepth { reach_m, min_depth: min_depth + self.base_precedence });
         }
         let depth = cached.filter(|depth| depth.reach_m >= reach_m);
         depth.map_or(f64::NEG_INFINITY, |depth| depth.min_depth).max(footprint_precedence)
@@ -186,8 +182,8 @@ impl<'a> Essentials<'a> {
         let max_precedence = self.kind.compute_precedence(bucket.max_importance.into(), bucket.newest_at);
         let slot_bits = self.get_slot_bits(site, bucket.cell_bits) | self.get_slot_bits(site, site.own_bit);
         let mut thresholds = [self.find_min_precedence(site, slot_bits), f64::INFINITY];
-        if let Some(visibility) = &mut self.visibility {
-            thresholds[1] = visibility.find_threshold(site, near, (reach_m, max_precedence), self.front.len());
+        if let Some(visibility) = self.visibility.as_mut().filter(|_| !bucket.is_occluded) {
+            thresholds[1] = visibility.find_threshold(site, near, reach_m, max_precedence);
         }
         let sums_values = self.kind.is_distinct && site.own_bit & site.region_bits == 0 && {
             let max_value = compute_cell_value(self.kind, bucket.max_importance, bucket.newest_at, self.now);
@@ -347,6 +343,7 @@ impl<'a> Essentials<'a> {
     pub fn into_keys(mut self, sites: &Sites) -> Vec<EntryKey> {
         let mut keys = std::mem::take(&mut self.certain_keys);
         keys.extend([self.newest, self.oldest].into_iter().flatten().map(|(_, key)| key));
+        self.visibility.iter_mut().for_each(|visibility| visibility.depth_map.expect_precedence(0.0));
         for Front { key, site_index, precedence, slot_bits, footprint } in std::mem::take(&mut self.front) {
             let site = sites.get_site(site_index);
             let may_be_visible = |(visibility, (position, radius_m, hash)): (&mut Visibility, _)| {

@@ -93,7 +93,7 @@ impl<'a, R: RunReader> Pruner<'a, R> {
         let mut by_kind: Vec<Option<Essentials>> = kinds.iter().map(|_| None).collect();
         let (mut near_buckets, mut matches) = (Vec::new(), Vec::new());
         for run_index in self.reader.list_runs() {
-            self.reader.load_buckets(run_index, &mut near_buckets)?;
+            self.reader.load_buckets(run_index, now, &mut near_buckets)?;
             for near in &near_buckets {
                 let has_match = if let Some(kind_index) = near.kind.map(|kind| usize::from(kind.0)) {
                     let essentials = by_kind[kind_index].get_or_insert_with(|| match &kinds[kind_index] {
@@ -102,7 +102,11 @@ impl<'a, R: RunReader> Pruner<'a, R> {
                         }
                         kind => {
                             let origin = self.reader.sites.get_site(near.site_index).centre;
-                            Essentials::for_scans(kind, now, DepthMap::new(area.shape(), origin, area.resolution()))
+                            Essentials::for_scans(
+                                kind,
+                                now,
+                                DepthMap::new(Some(area.shape()), origin, area.resolution()),
+                            )
                         }
                     });
                     essentials.add_bucket(&mut self.reader, near, self.buckets.len() as u32)?

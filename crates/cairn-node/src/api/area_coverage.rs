@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
+use super::concurrency::WorkMeter;
 use super::convert::convert_time;
 use super::extract::Parameters;
 use super::problem::ApiResult;
@@ -72,7 +73,7 @@ fn evaluate_areas(node: &NodeHandle, offset: usize) -> ApiResult<AreaCoveragePag
             break;
         }
         let ground = QueryArea::from_area(area, snapshot.fleet.model.resolution);
-        let evaluation = evaluate_query(node, &snapshot, &ground, &query, now)?;
+        let evaluation = evaluate_query(node, &snapshot, &ground, &query, now, &WorkMeter::default())?;
         page.areas.push(AreaCoverage {
             name: area.name.clone(),
             cell_count: ground.region().count_cells(),

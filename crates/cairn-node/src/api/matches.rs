@@ -1,30 +1,34 @@
 //! Reads, ranks and pins the observations that match a query or a watch. It never waits for the state machine.
 
+mod exhaustive;
+mod pruned;
+
 use std::mem;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 
 use axum::http::StatusCode;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
-use cairn_model::fleet::Fleet;
+use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::known_coverage::{KindAmounts, KnownCoverage, UploadGap};
 use cairn_model::observation::ObservationId;
 use cairn_model::query_area::QueryArea;
-use cairn_model::ranking::{Candidates, Correction, Members, Query, Ranking};
+use cairn_model::ranking::{Candidates, Correction, Query, Ranking};
 use cairn_model::value::KindSet;
-use cairn_store::{AreaScan, HeaderKey, Holding, ItemSink, ScanFilter, ScannedItem, Store, StoredCorrection};
+use cairn_store::{AreaScan, HeaderKey, Holding, ScanFilter, ScannedItem, Store, StoredCorrection};
 
-use super::coverage::complete_known;
+use super::concurrency::{MAX_CHEAP_ROW_COUNT, WorkMeter};
 use super::problem::{ApiError, ApiResult};
-use super::query_threads::{drop_on_helper, run_in_parallel, run_pipeline};
+use super::query_threads::drop_on_helper;
 use crate::NodeHandle;
 
-/// These two bound the memory of one query on a station.
+/// These two bound the memory of one query. The first counts only the matches that the ranking has to see.
 const MAX_CANDIDATE_COUNT: usize = 2_000_000;
 pub const MAX_FEATURE_COUNT: usize = 200_000;
-/// Items pass from the thread that matches them to the one that makes them candidates in batches.
-const BATCH_ITEM_COUNT: usize = 256;
-const MAX_QUEUED_BATCH_COUNT: usize = 4;
+/// A station ranks exhaustively up to this many rows, or this many per unit of the limit if that is more. Beyond it, the
+/// fixed costs of pruning pay.
+const MAX_EXHAUSTIVE_ROW_COUNT: usize = 10_000;
+const EXHAUSTIVE_ROWS_PER_FEATURE: usize = 4;
 
 pub struct Matches {
     pub ranking: Ranking,
@@ -40,6 +44,79 @@ pub struct Matches {
     pub unreadable_kinds: KindSet,
 }
 
+/// One query, and what it is evaluated against.
+struct RankingInput<'a> {
+    store: &'a Store,
+    node: NodeId,
+    fleet: &'a Fleet,
+    area: &'a QueryArea,
+    query: &'a Query,
+    now: Timestamp,
+    upload_gap: UploadGap,
+    filter: ScanFilter<'a>,
+    meter: &'a WorkMeter,
+}
+
+impl<'a> RankingInput<'a> {
+    fn create_known(&self) -> KnownCoverage<'a> {
+        KnownCoverage::new(self.area.region(), self.fleet, self.node, self.now, self.upload_gap)
+            .with_ground(self.area.shape())
+    }
+}
+
+struct RankedArea {
+    ranking: Ranking,
+    /// The aliases of `ranking.items`.
+    listed: AliasSet,
+    /// It has only the effective corrections.
+    scan: AreaScan,
+    amounts: Vec<KindAmounts>,
+}
+
+fn build_filter<'a>(fleet: &'a Fleet, query: &'a Query, excluded_payloads: &'a AliasSet) -> ScanFilter<'a> {
+    ScanFilter {
+        captured_since: query.since,
+        model: Some(&fleet.model),
+        kinds: query.kinds.as_deref(),
+        retractions: Some(&fleet.retractions),
+        deleted_payloads: Some(excluded_payloads),
+        max_sealed_row_count: None,
+    }
+}
+
+fn add_scanned_item(candidates: &mut Candidates, known: &mut KnownCoverage, scanned: &ScannedItem) {
+    match scanned.holding {
+        Holding::Payload => candidates.add_item(&scanned.item, scanned.get_footprint()),
+        Holding::Header => candidates.add_header(&scanned.item, scanned.get_footprint()),
+    }
+    known.add_match(&scanned.item, scanned.get_footprint(), scanned.holding == Holding::Payload);
+}
+
+fn refuse_candidates() -> ApiError {
+    let detail = format!("the answer depends on more observations than the limit {MAX_CANDIDATE_COUNT}; set since");
+    ApiError::new(StatusCode::BAD_REQUEST, detail).with_field("since", None)
+}
+
+/// Chooses between the two ways to the same result. Only an archive has runs.
+fn rank_area(input: &RankingInput) -> ApiResult<RankedArea> {
+    if !input.store.is_archive() {
+        return exhaustive::rank_area(input, None)?.ok_or_else(refuse_candidates);
+    }
+    let limit = input.query.limit.unwrap_or(MAX_FEATURE_COUNT);
+    let max_row_count = MAX_EXHAUSTIVE_ROW_COUNT.max(EXHAUSTIVE_ROWS_PER_FEATURE * limit);
+    if let Some(ranked) = exhaustive::rank_area(input, Some(max_row_count.min(MAX_CHEAP_ROW_COUNT)))? {
+        return Ok(ranked);
+    }
+    if max_row_count > MAX_CHEAP_ROW_COUNT {
+        // The query is certain to be costly, and the runs have usually shown that before it has read a row.
+        input.meter.mark_as_costly()?;
+        if let Some(ranked) = exhaustive::rank_area(input, Some(max_row_count))? {
+            return Ok(ranked);
+        }
+    }
+    pruned::rank_area(input)
+}
+
 /// Pins the listed payloads. Also returns, by kind, what the fleet is known to have of the area.
 pub fn find_matches(
     node: &NodeHandle,
@@ -47,54 +124,21 @@ pub fn find_matches(
     area: &QueryArea,
     query: &Query,
     now: Timestamp,
+    meter: &WorkMeter,
 ) -> ApiResult<(Matches, Vec<KindAmounts>)> {
     let earlier_deletions = node.get_snapshot().pending_deletions.clone();
     let mut excluded = AliasSet::clone(&earlier_deletions);
     let upload_gap = UploadGap::from_plan(&node.get_snapshot().plan, fleet, node.id(), now);
     let mut unreadable_kinds = Vec::new();
     loop {
-        let filter = ScanFilter {
-            captured_since: query.since,
-            model: Some(&fleet.model),
-            kinds: query.kinds.as_deref(),
-            retractions: Some(&fleet.retractions),
-            deleted_payloads: Some(&excluded),
-        };
-        let mut candidates = Candidates::for_area(area, fleet, query, now);
-        let mut known = KnownCoverage::new(area.region(), fleet, node.id(), now, upload_gap).with_ground(area.shape());
-        let mut findings = None;
-        let mut scan = scan_area(node.store(), area, filter, |progress| match progress {
-            ScanProgress::Items(batch) => {
-                for scanned in &batch {
-                    match scanned.holding {
-                        Holding::Payload => candidates.add_item(&scanned.item, scanned.get_footprint()),
-                        Holding::Header => candidates.add_header(&scanned.item, scanned.get_footprint()),
-                    }
-                    known.add_match(&scanned.item, scanned.get_footprint(), scanned.holding == Holding::Payload);
-                }
-            }
-            // The headers are read meanwhile.
-            ScanProgress::EndOfPayloads => {
-                findings = Some(rayon::join(|| candidates.find_maxima(), || candidates.find_repeats()));
-            }
-        })?;
-        let (maxima, repeats) = findings.expect("a scan that succeeds reports the end of its payloads");
-        scan.corrections.retain(|correction| correction.is_effective(now));
-        let corrections = convert_corrections(&scan.corrections);
-        let stored_corrections = scan.corrections.clone();
-        let compute_amounts = move || {
-            complete_known(&mut known, node.store(), area, filter, stored_corrections, now)
-                .map(|()| known.compute_amounts())
-        };
-        let compute_ranking =
-            || rank_members(node.store(), Members::from_findings(candidates, &corrections, maxima, repeats), &mut scan);
-        let (ranked, amounts) = run_in_parallel(compute_ranking, compute_amounts)?;
-        let (ranking, listed) = ranked?;
+        let (store, filter) = (node.store(), build_filter(fleet, query, &excluded));
+        let input = RankingInput { store, node: node.id(), fleet, area, query, now, upload_gap, filter, meter };
+        let RankedArea { ranking, listed, scan, amounts } = rank_area(&input)?;
         match pin_and_verify(node, ranking, listed, scan, &earlier_deletions, now)? {
             Ok(mut matches) => {
                 drop_on_helper(mem::take(&mut matches.scan.rows))?;
                 let unreadable_kinds = unreadable_kinds.into_iter().collect();
-                return Ok((Matches { excluded_payloads: excluded.into(), unreadable_kinds, ..matches }, amounts?));
+                return Ok((Matches { excluded_payloads: excluded.into(), unreadable_kinds, ..matches }, amounts));
             }
             // The items that these made redundant now add value.
             Err(missing) => {
@@ -106,92 +150,6 @@ pub fn find_matches(
             }
         }
     }
-}
-
-enum ScanProgress {
-    Items(Vec<ScannedItem>),
-    EndOfPayloads,
-}
-
-/// Reads the index on this thread, while a helper matches its rows, and `handle_progress` takes the matches on another.
-fn scan_area(
-    store: &Store,
-    area: &QueryArea,
-    filter: ScanFilter,
-    handle_progress: impl FnMut(ScanProgress) + Send,
-) -> ApiResult<AreaScan> {
-    let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_BATCH_COUNT);
-    let mut item_count = 0;
-    let batcher = ItemBatcher { sender, batch: Vec::new(), item_count: &mut item_count };
-    let (read_index, match_rows) = store.split_area_scan(area, filter, batcher);
-    let scan = run_pipeline(read_index, match_rows, move || receiver.into_iter().for_each(handle_progress))??;
-    if item_count > MAX_CANDIDATE_COUNT {
-        let detail = format!("more observations match than the limit {MAX_CANDIDATE_COUNT}; set since");
-        return Err(ApiError::new(StatusCode::BAD_REQUEST, detail).with_field("since", None));
-    }
-    Ok(scan)
-}
-
-/// Sends its last batch when it is dropped. Sending fails only after a panic of the receiver, which fails the query.
-struct ItemBatcher<'a> {
-    sender: mpsc::SyncSender<ScanProgress>,
-    batch: Vec<ScannedItem>,
-    /// Includes those that are refused, beyond [`MAX_CANDIDATE_COUNT`].
-    item_count: &'a mut usize,
-}
-
-impl ItemBatcher<'_> {
-    fn send_batch(&mut self) {
-        if !self.batch.is_empty() {
-            _ = self.sender.send(ScanProgress::Items(mem::take(&mut self.batch)));
-        }
-    }
-}
-
-impl ItemSink for ItemBatcher<'_> {
-    fn accept_item(&mut self, item: ScannedItem) -> bool {
-        *self.item_count += 1;
-        if *self.item_count > MAX_CANDIDATE_COUNT {
-            return false;
-        }
-        self.batch.reserve_exact(BATCH_ITEM_COUNT - self.batch.len());
-        self.batch.push(item);
-        if self.batch.len() == BATCH_ITEM_COUNT {
-            self.send_batch();
-        }
-        true
-    }
-
-    fn end_payloads(&mut self) {
-        self.send_batch();
-        // Otherwise the query fails, and the ranking need not start.
-        if *self.item_count <= MAX_CANDIDATE_COUNT {
-            _ = self.sender.send(ScanProgress::EndOfPayloads);
-        }
-    }
-}
-
-impl Drop for ItemBatcher<'_> {
-    fn drop(&mut self) {
-        self.send_batch();
-    }
-}
-
-/// Orders `members`, measures their coverage and verifies their headers in `scan`, each on its own thread. Also returns
-/// the aliases of the listed payloads.
-fn rank_members(store: &Store, members: Members, scan: &mut AreaScan) -> ApiResult<(Ranking, AliasSet)> {
-    let compute_ranking = || run_in_parallel(|| members.rank_items(), || members.compute_coverage());
-    let verify_headers = || {
-        let indexes = members.list_certain_indexes();
-        store.load_headers(scan, &indexes).map(|_| collect_payload_aliases(scan, indexes))
-    };
-    let (ranked, certain) = run_in_parallel(compute_ranking, verify_headers)?;
-    let ((ranking, coverage), mut listed) = (ranked?, certain?);
-    drop_on_helper(members.into_buffers())?;
-    if listed.len() != ranking.items.len() as u64 {
-        listed = collect_payload_aliases(scan, ranking.items.iter().map(|ranked| ranked.index));
-    }
-    Ok((Ranking { coverage, ..ranking }, listed))
 }
 
 fn collect_payload_aliases(scan: &AreaScan, indexes: impl IntoIterator<Item = usize>) -> AliasSet {
@@ -274,3 +232,6 @@ fn pin_listed_items(node: &NodeHandle, listed: AliasSet, earlier_deletions: &Arc
     let held = node.store().load_items(&listed.difference(&deletions))?;
     Ok(listed.difference(&held.iter().map(|item| item.alias).collect()))
 }
+
+#[cfg(test)]
+mod tests;

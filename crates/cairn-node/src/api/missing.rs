@@ -72,6 +72,7 @@ impl KnownObservations {
             kinds: query.kinds.as_deref(),
             retractions: Some(&fleet.retractions),
             deleted_payloads: Some(&deletions),
+            max_sealed_row_count: None,
         };
         let (mut items, mut id_prefixes) = (Vec::new(), HashSet::new());
         let scan = node.store().scan_area(area, filter, |scanned| {

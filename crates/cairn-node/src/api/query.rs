@@ -9,6 +9,7 @@ use cairn_model::ranking::Query;
 
 use super::answer_cursor::{AnswerCursor, hash_query};
 use super::archive::CatchUpCheck;
+use super::concurrency::WorkMeter;
 use super::connections::Connection;
 use super::convert::convert_time;
 use super::coverage::{AnswerCoverage, build_coverage};
@@ -32,9 +33,8 @@ pub async fn query_area(
     Extension(connection): Extension<Connection>,
     JsonBody(request): JsonBody<QueryRequest>,
 ) -> ApiResult<Response> {
-    let _permits = (api.limits.queries.try_admit()?, api.limits.queries.wait_until_running(&connection).await?);
     let context = api.0.clone();
-    api.query_threads.run_operation(move || compute_answer(&context, &request)).await
+    api.limits.run_query(&connection, &api.query_threads, move |meter| compute_answer(&context, &request, meter)).await
 }
 
 pub struct Evaluation {
@@ -49,10 +49,11 @@ pub fn evaluate_query(
     area: &QueryArea,
     query: &Query,
     now: Timestamp,
+    meter: &WorkMeter,
 ) -> ApiResult<Evaluation> {
     let fleet = &snapshot.fleet;
     let check = CatchUpCheck::start(node);
-    let (matches, amounts) = find_matches(node, fleet, area, query, now)?;
+    let (matches, amounts) = find_matches(node, fleet, area, query, now, meter)?;
     let is_catching_up = snapshot.is_catching_up || check.is_read_partial(node);
     // A gap may have begun or ended during the scan.
     let gaps = [&snapshot.header_gaps[..], &node.get_snapshot().header_gaps].concat();
@@ -61,7 +62,7 @@ pub fn evaluate_query(
     Ok(Evaluation { matches, coverage, is_catching_up })
 }
 
-fn compute_answer(context: &Context, request: &QueryRequest) -> ApiResult<Response> {
+fn compute_answer(context: &Context, request: &QueryRequest, meter: &WorkMeter) -> ApiResult<Response> {
     let node = &context.node;
     let (snapshot, now) = (node.get_snapshot(), node.now());
     let fleet = &snapshot.fleet;
@@ -74,8 +75,12 @@ fn compute_answer(context: &Context, request: &QueryRequest) -> ApiResult<Respon
     };
     let target = Target::parse(fleet, request.area.as_deref(), request.geometry.as_ref(), request.route.as_ref())?;
     let area = target.to_query_area(fleet);
+    // Those members read the whole history of the ground.
+    if node.store().is_archive() && request.include.as_ref().is_some_and(|include| !include.is_empty()) {
+        meter.mark_as_costly()?;
+    }
     let mut included = IncludedMembers::read(node, fleet, &area, &query, request.include.as_deref(), now)?;
-    let Evaluation { matches, coverage, is_catching_up } = evaluate_query(node, &snapshot, &area, &query, now)?;
+    let Evaluation { matches, coverage, is_catching_up } = evaluate_query(node, &snapshot, &area, &query, now, meter)?;
     included.remove_listed(&matches);
 
     let mut contact_starts =

@@ -12,6 +12,7 @@ use cairn_model::fleet::Retractions;
 use cairn_model::footprint::{Footprint, Outline};
 use cairn_model::grid::{Cell, Coverage, Position, Resolution};
 use cairn_model::item::Item;
+use cairn_model::item_run::{EntryCells, RunBuilder, RunEntry};
 use cairn_model::observation::{BASIC_HEADER_FORMAT, HeaderFields, convert_radius};
 use cairn_model::query_area::{Clipper, Matcher};
 use cairn_model::shape::Rasterizer;
@@ -204,6 +205,32 @@ impl ItemRow {
         Ok(cells.map(|cells| (self.build_item(model, cells), outline)))
     }
 
+    /// Returns `None` if no run can hold the observation.
+    pub fn encode_run_cells(&self, builder: &mut RunBuilder, resolution: Resolution) -> Option<EntryCells> {
+        let covered = self.decode_cells(resolution).filter(|_| !self.is_correction)?;
+        builder.encode_cells(self.position, self.get_radius_m(), &covered)
+    }
+
+    pub fn add_to_run(&self, builder: &mut RunBuilder, arrival: i64, cells: EntryCells) -> Result<()> {
+        let (&Self { id_prefix, captured_at, importance, size_bytes, position, radius_mm, .. }, outline) =
+            (self, self.decode_outline()?);
+        let (alias, kind_name, outline) = (self.alias(), &*self.kind, outline.as_ref());
+        let entry = RunEntry {
+            alias,
+            id_prefix,
+            arrival,
+            captured_at,
+            kind_name,
+            importance,
+            size_bytes,
+            position,
+            radius_mm,
+            outline,
+        };
+        builder.add_entry(&entry, cells);
+        Ok(())
+    }
+
     fn build_item(&self, model: &ValueModel, cells: Coverage) -> Item {
         Item {
             alias: self.alias(),
@@ -227,7 +254,7 @@ impl ItemRow {
         Ok(Footprint { position: self.position, radius_m, outline })
     }
 
-    fn decode_outline(&self) -> Result<Option<Outline>> {
+    pub fn decode_outline(&self) -> Result<Option<Outline>> {
         let outline = match (&self.header[..], &self.outline[..]) {
             ([] | [BASIC_HEADER_FORMAT, ..], []) => Ok(None),
             (header, []) => HeaderFields::parse(header).map(|fields| fields.outline),

@@ -47,10 +47,11 @@ const MIGRATIONS: &[Migration] = &[
     Migration { sql: include_str!("migrations/forgotten_corrections.sql"), backfill: None },
     // Release 0.4.0 kept the summaries that release 0.3.0 had relayed without their footprints.
     Migration { sql: "", backfill: Some(Backfill::IncompleteSummaries) },
+    Migration { sql: include_str!("migrations/runs.sql"), backfill: None },
 ];
 
 /// The schema versions, from that of release 0.3.0 on, whose migration writes only new tables, single rows and the rows of blocks.
-const SMALL_MIGRATION_VERSIONS: std::ops::Range<usize> = 9..14;
+const SMALL_MIGRATION_VERSIONS: std::ops::Range<usize> = 9..15;
 
 /// Refuses an index that a newer release has migrated further.
 fn list_missing_migrations(connection: &Connection, config: &StoreConfig) -> Result<&'static [Migration]> {

@@ -13,6 +13,7 @@ pub mod migrations;
 pub mod page_checksum;
 pub mod read;
 pub mod row;
+pub mod runs;
 pub mod streams;
 pub mod summaries;
 pub mod tiles;

@@ -14,8 +14,10 @@ use crate::error::{Result, StoreError};
 
 /// The store's own entry. The keys of the state machine's start with a letter.
 pub const UNMARKED_ENTRY_KEY: &[u8] = b"\0unmarked";
-/// Each connection takes two file descriptors, and has its own page cache.
-const MAX_CONNECTION_COUNT: usize = 8;
+/// Each connection takes two file descriptors, and has its own page cache. The API's limits leave one for every request.
+const MAX_CONNECTION_COUNT: usize = 16;
+/// A query of runs uses more statements than the default of 16.
+const MAX_CACHED_STATEMENT_COUNT: usize = 48;
 const MAX_CACHE_BYTES: u64 = 2 << 20;
 /// A nested read would wait for its own thread.
 const FIRST_CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -44,6 +46,7 @@ impl ConnectionPool {
         }
         let connection = self.file.open_reader()?;
         connection.execute_batch(&format!("PRAGMA cache_size = -{}", self.cache_bytes >> 10))?;
+        connection.set_prepared_statement_cache_capacity(MAX_CACHED_STATEMENT_COUNT);
         // SQLite opens the log at the first read.
         connection.prepare("SELECT 1 FROM state")?.exists([])?;
         Ok(connection)

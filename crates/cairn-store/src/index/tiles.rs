@@ -21,6 +21,7 @@ use rusqlite::Connection;
 
 use super::corrections::{Successor, delete_successor};
 use super::item_row::{ItemRow, count_unused_bits};
+use super::runs::{RowKey, record_deletion, record_insertion};
 use super::write::MAX_INLINE_ENVELOPE_BYTES;
 use crate::error::Result;
 
@@ -52,6 +53,7 @@ impl Holding {
 /// The rows of one observation in the spatial index and among the corrections.
 pub struct SpatialRows {
     keys: BTreeSet<Tile>,
+    id_prefix: u64,
     captured_at: Timestamp,
     value: Vec<u8>,
     successor: Option<Successor>,
@@ -111,6 +113,7 @@ impl SpatialRows {
         }
         Self {
             keys,
+            id_prefix: row.id_prefix(),
             captured_at: metadata.captured_at,
             value: row.encode_to_vec(),
             successor: Successor::new(envelope),
@@ -132,6 +135,8 @@ impl SpatialRows {
         let mut statement = connection.prepare_cached(&sql)?;
         for key in &self.keys {
             statement.execute((key.0 as i64, self.captured_at, arrival, &self.value))?;
+            let row = RowKey { holding, captured_at: self.captured_at, arrival };
+            record_insertion(connection, *key, row, self.id_prefix)?;
         }
         self.successor.as_ref().map_or(Ok(()), |successor| successor.insert(connection, arrival))
     }
@@ -153,6 +158,9 @@ pub fn delete_spatial_rows(
     let mut statement = connection.prepare_cached(&sql)?;
     for key in decode_keys(all_tiles) {
         statement.execute([key.0 as i64, captured_at, arrival])?;
+        if holding == Holding::Payload {
+            record_deletion(connection, key, captured_at)?;
+        }
     }
     delete_successor(connection, arrival)
 }
@@ -164,6 +172,12 @@ fn coarsen_tile(tile: Tile, resolution: Resolution) -> Tile {
 
 fn to_anchor(cell: Cell, resolution: Resolution) -> Tile {
     Tile(coarsen_tile(cell.split().0, resolution).0 | ANCHOR_FLAG)
+}
+
+/// Returns whether `key` is the one key of an observation that follows from the `cell` of its position.
+pub fn is_owner_key(key: Tile, cell: Cell, resolution: Resolution) -> bool {
+    let tile = cell.split().0;
+    key == tile || key == coarsen_tile(tile, resolution) || key == to_anchor(cell, resolution)
 }
 
 /// Returns the keys under which the observations that touch a cell of `region` are stored.

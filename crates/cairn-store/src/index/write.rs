@@ -112,7 +112,7 @@ impl Index {
             .is_ok();
         reuse_log()?;
         connection.busy_timeout(BUSY_TIMEOUT)?;
-        connection.set_prepared_statement_cache_capacity(48);
+        connection.set_prepared_statement_cache_capacity(64);
         let state = connection.query_row("SELECT * FROM state", [], |row| {
             let (generation, footprint_bytes, recovery_address, scrub_cursor): (_, i64, i64, _) = row.try_into()?;
             let (footprint_bytes, recovery_address) = (footprint_bytes as u64, recovery_address as u64);

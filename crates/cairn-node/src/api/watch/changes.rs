@@ -13,6 +13,7 @@ use cairn_store::{ChangeCandidate, ChangeRequest, ChangeScan, Holding, StoredCor
 
 use crate::NodeHandle;
 use crate::api::answer_cursor::AnswerCursor;
+use crate::api::concurrency::WorkMeter;
 use crate::api::convert::iter_successors;
 use crate::api::matches::{Matches, convert_corrections, find_matches, load_matches};
 use crate::api::problem::ApiResult;
@@ -52,7 +53,8 @@ impl ChangeFinder<'_> {
         {
             return Ok(changes);
         }
-        let (matches, _) = find_matches(self.node, self.fleet, &self.watched.area, self.query, self.now)?;
+        let (matches, _) =
+            find_matches(self.node, self.fleet, &self.watched.area, self.query, self.now, &WorkMeter::default())?;
         Ok(Changes { matches, removed_ids: Vec::new(), is_reset: true })
     }
 
@@ -60,7 +62,8 @@ impl ChangeFinder<'_> {
     /// a client whose `since` follows its clock still waits, and otherwise `None`.
     fn compare_periods(&self, cursor: &AnswerCursor) -> ApiResult<Option<Changes>> {
         let earlier_query = Query { since: cursor.since, ..self.query.clone() };
-        let find_answer = |query| find_matches(self.node, self.fleet, &self.watched.area, query, self.now);
+        let find_answer =
+            |query| find_matches(self.node, self.fleet, &self.watched.area, query, self.now, &WorkMeter::default());
         let ((mut matches, _), (earlier, _)) = (find_answer(self.query)?, find_answer(&earlier_query)?);
         if list_entries(&matches) != list_entries(&earlier) {
             return Ok(None);

@@ -1,0 +1,226 @@
+//! The ranking from runs, against the exhaustive one and against the definition of value.
+
+mod history;
+
+use std::collections::{BTreeMap, HashMap};
+use std::f64::consts::TAU;
+use std::ops::Range;
+
+use cairn_model::fleet::Area;
+use cairn_model::grid::Cell;
+use cairn_model::item::Item;
+use cairn_model::known_coverage::Amount;
+use cairn_model::ranking::{RankedItem, Selection};
+use cairn_model::route::Route;
+use cairn_model::shape::Rasterizer;
+use cairn_model::value::KindId;
+use cairn_store::{RunLimits, RunSealer, SealerProgress};
+use geo::{LineString, MultiPolygon, Polygon};
+use rand::prelude::*;
+
+use self::history::{History, NOW, STATION};
+use super::*;
+
+fn draw_ring(history: &mut History, centre_m: [f64; 2], radius_m: f64) -> LineString {
+    let vertex_count = *[4, 7, 40].choose(&mut history.rng).unwrap();
+    let draw_vertex = |index| {
+        let (angle, distance_m) =
+            (TAU * f64::from(index) / f64::from(vertex_count), history.rng.random_range(0.6..1.0) * radius_m);
+        history.to_coord([centre_m[0] + distance_m * angle.cos(), centre_m[1] + distance_m * angle.sin()])
+    };
+    (0..vertex_count).map(draw_vertex).collect()
+}
+
+/// Returns a named area, a polygon with a hole, two overlapping polygons or a route.
+fn draw_area(history: &mut History) -> QueryArea {
+    let (resolution, radius_m) =
+        (history.fleet.model.resolution, *[25.0, 150.0, 500.0, 2500.0].choose(&mut history.rng).unwrap());
+    let hotspot_m = history.draw_hotspot_centre();
+    let centre_m = history.draw_point(hotspot_m, 300.0);
+    let exterior = draw_ring(history, centre_m, radius_m);
+    match history.rng.random_range(0..4) {
+        0 => QueryArea::from_area(
+            &Area::new("valley".into(), Polygon::new(exterior, Vec::new()).into(), resolution),
+            resolution,
+        ),
+        1 => {
+            let hole = draw_ring(history, centre_m, 0.4 * radius_m);
+            QueryArea::from_geometry(&Polygon::new(exterior, vec![hole]).into(), resolution)
+        }
+        2 => {
+            let rings = [exterior, draw_ring(history, hotspot_m, 100.0)];
+            QueryArea::from_geometry(
+                &MultiPolygon::from_iter(rings.map(|ring| Polygon::new(ring, Vec::new()))),
+                resolution,
+            )
+        }
+        _ => {
+            let line = [(); 4].map(|()| history.draw_point(centre_m, radius_m)).map(|point| history.to_coord(point));
+            let buffer_m = *[0.0, 10.0, 300.0].choose(&mut history.rng).unwrap();
+            QueryArea::from_route(
+                &Route::new(line.into_iter().collect(), buffer_m, None, resolution).unwrap(),
+                resolution,
+            )
+        }
+    }
+}
+
+fn draw_query(history: &mut History) -> Query {
+    let (rng, kinds) = (&mut history.rng, (0..history.fleet.model.kinds.len() as u8).map(KindId));
+    let kind_count = rng.random_range(1..3);
+    Query {
+        kinds: rng.random_ratio(1, 2).then(|| kinds.sample(rng, kind_count)),
+        // A summary's time is rounded up to a second, and only the exhaustive ranking counts that of a held payload.
+        since: rng.random_ratio(1, 3).then(|| (NOW - rng.random_range(0..history.span_ms)) / 1000 * 1000 + 1),
+        limit: Some(*[0, 1, 2, 5, 20, 20, 20, 100, MAX_FEATURE_COUNT].choose(rng).unwrap()),
+        max_bytes: rng.random_ratio(1, 5).then(|| 1 << rng.random_range(3..16)),
+        selection: if rng.random_ratio(1, 5) { Selection::All } else { Selection::Best },
+    }
+}
+
+fn create_input<'a>(
+    history: &'a History,
+    area: &'a QueryArea,
+    query: &'a Query,
+    (excluded, meter): (&'a AliasSet, &'a WorkMeter),
+) -> RankingInput<'a> {
+    let (store, fleet, upload_gap) = (&history.store, &history.fleet, UploadGap::default());
+    let filter = build_filter(fleet, query, excluded);
+    RankingInput { store, node: STATION, fleet, area, query, now: NOW, upload_gap, filter, meter }
+}
+
+#[track_caller]
+fn assert_close(actual: f64, expected: f64, tolerance: f64, context: &str) {
+    // `known` has the smallest single-precision value in place of less.
+    assert!((actual - expected).abs() <= tolerance * expected + 1e-30, "{actual} differs from {expected}: {context}");
+}
+
+fn assert_equal_amounts(actual: Amount, expected: Amount, context: &str) {
+    assert_eq!(Amount { value: 0.0, ..actual }, Amount { value: 0.0, ..expected }, "{context}");
+    assert_close(actual.value, expected.value, 1e-6, context);
+}
+
+fn assert_equal_answers(actual: &RankedArea, expected: &RankedArea, context: &str) {
+    let list_entries = |ranked: &RankedArea, entries: &[RankedItem]| {
+        Vec::from_iter(entries.iter().map(|entry| (ranked.scan.rows[entry.index].alias, entry.is_unconfirmed)))
+    };
+    let [actual_lists, expected_lists] =
+        [actual, expected].map(|ranked| [&ranked.ranking.items, &ranked.ranking.pending]);
+    for (actual_list, expected_list) in actual_lists.into_iter().zip(expected_lists) {
+        assert_eq!(list_entries(actual, actual_list), list_entries(expected, expected_list), "{context}");
+        for (actual_entry, expected_entry) in actual_list.iter().zip(expected_list) {
+            assert_close(actual_entry.value, expected_entry.value, 1e-12, context);
+        }
+    }
+    assert_eq!(actual.ranking.is_truncated, expected.ranking.is_truncated, "{context}");
+    assert_eq!(actual.ranking.coverage, expected.ranking.coverage, "{context}");
+    assert_eq!((&actual.listed, &actual.scan.corrections), (&expected.listed, &expected.scan.corrections), "{context}");
+    for (actual_amounts, expected_amounts) in actual.amounts.iter().zip(&expected.amounts) {
+        assert_equal_amounts(actual_amounts.known, expected_amounts.known, context);
+        assert_equal_amounts(actual_amounts.on_board, expected_amounts.on_board, context);
+    }
+}
+
+/// Checks the payloads' totals, and each listed value, from the generated observations alone and cell by cell.
+fn assert_defined_values(history: &History, input: &RankingInput, actual: &RankedArea, context: &str) {
+    let (fleet, area) = (input.fleet, input.area);
+    let (mut rasterizer, mut matches) = (Rasterizer::new(fleet.model.resolution), BTreeMap::new());
+    for envelope in history.stored.iter().filter(|stored| stored.is_held).map(|stored| &stored.envelope) {
+        let (item, footprint) = (envelope.to_item(fleet), envelope.header().metadata.get_footprint());
+        let cells = footprint.compute_covered_cells(&mut rasterizer);
+        if input.query.matches_item(&item)
+            && !fleet.retractions.contains(&item)
+            && !input.filter.deleted_payloads.unwrap().contains(item.alias)
+            && (cells.overlaps(area.inner_region()) || area.shape().intersects(&footprint.to_shape()))
+        {
+            let cells: Vec<_> = cells.iter().filter(|cell| area.region().contains(*cell)).collect();
+            matches.insert(item.id_prefix, (item, cells));
+        }
+    }
+    for (kind, amounts) in (0..).map(|index| Some(KindId(index))).zip(&actual.amounts) {
+        let sizes =
+            Vec::from_iter(matches.values().filter(|(item, _)| item.kind == kind).map(|(item, _)| item.size_bytes));
+        let Amount { observation_count, size_bytes, .. } = amounts.on_board;
+        assert_eq!((observation_count, size_bytes), (sizes.len(), sizes.iter().sum::<u32>().into()), "{context}");
+    }
+    let mut best_values = HashMap::<(Option<KindId>, Cell), f64>::new();
+    for ranked in actual.ranking.items.iter().filter(|ranked| ranked.value > 1e-200) {
+        let alias = actual.scan.rows[ranked.index].alias;
+        let (item, cells): &(Item, _) = &matches[&history.stored[alias.sequence as usize].envelope.id().to_prefix()];
+        let own_cell = [Cell::from_position(item.position, fleet.model.resolution)];
+        let (value, rule) = (fleet.model.compute_value(item, NOW), fleet.model.get_gain_rule(item).unwrap());
+        let slots = if cells.is_empty() { &own_cell[..] } else { cells }.iter().map(|cell| (item.kind, *cell));
+        let compute_gain = |share: f64| -> f64 {
+            slots
+                .clone()
+                .map(|slot| rule.compute_gain(share * value, best_values.get(&slot).copied().unwrap_or(0.0)))
+                .sum()
+        };
+        // A repeated report keeps 1/4, 1/256 and so on.
+        let mut shares =
+            (0..if rule.min_share > 0.0 { 24 } else { 1 }).map(|count: i32| f64::from(-2 * count * count).exp2());
+        let share = shares.find(|share| (compute_gain(*share) / ranked.value - 1.0).abs() < 1e-6);
+        let share = share.unwrap_or_else(|| panic!("{ranked:?} adds {} by definition: {context}", compute_gain(1.0)));
+        for slot in slots.filter(|_| !cairn_model::clock::is_in_future(item.captured_at, NOW)) {
+            best_values.entry(slot).and_modify(|best| *best = best.max(share * value)).or_insert(share * value);
+        }
+    }
+}
+
+fn change_history(history: &mut History) {
+    match history.rng.random_range(0..4) {
+        0 => history.change_manifest(),
+        1 => history.copy_and_delete(200, 0),
+        2 => history.copy_and_delete(20, 3),
+        _ => history.add_payloads(60),
+    }
+}
+
+fn seal_all_runs(sealer: &mut RunSealer) {
+    while sealer.run_step(NOW).unwrap() != SealerProgress::Idle {}
+}
+
+/// Queries meet every state of the runs: missing, declared, built, changed during their build, and outdated by a manifest.
+fn check_seeded_histories(seeds: Range<u64>) {
+    for seed in seeds {
+        let mut history = History::new(seed);
+        let max_run_row_count = *[150, 600, 1 << 16].choose(&mut history.rng).unwrap();
+        let mut sealer =
+            RunSealer::new(history.store.clone(), RunLimits { max_direct_row_count: 32, max_run_row_count });
+        history.add_payloads(3000);
+        for round in 0..12 {
+            if history.rng.random() {
+                seal_all_runs(&mut sealer);
+            }
+            for _ in 0..history.rng.random_range(0..4) {
+                change_history(&mut history);
+                let sealer_time = NOW + if history.rng.random_ratio(1, 10) { 1 << 40 } else { 0 };
+                sealer.run_interleaved_step(sealer_time, || change_history(&mut history)).unwrap();
+            }
+            for query_index in 0..4 {
+                let (area, query) = (draw_area(&mut history), draw_query(&mut history));
+                let (excluded, meter) = (history.draw_excluded_payloads(), WorkMeter::default());
+                let input = create_input(&history, &area, &query, (&excluded, &meter));
+                let context = format!("seed {seed}, round {round}, query {query_index}: {query:?}");
+                let actual = pruned::rank_area(&input).ok().unwrap();
+                assert_equal_answers(&actual, &exhaustive::rank_area(&input, None).ok().unwrap().unwrap(), &context);
+                if query_index == 0 {
+                    assert_defined_values(&history, &input, &actual, &context);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn runs_give_the_exhaustive_answer_on_changing_histories() {
+    check_seeded_histories(0..8);
+}
+
+#[test]
+#[ignore = "takes seconds per seed; CAIRN_SEEDS=100..200 selects them"]
+fn runs_give_the_exhaustive_answer_on_many_histories() {
+    let seeds = std::env::var("CAIRN_SEEDS").unwrap_or("8..200".into());
+    let (start, end) = seeds.split_once("..").unwrap();
+    check_seeded_histories(start.parse().unwrap()..end.parse().unwrap());
+}
