@@ -58,6 +58,8 @@ const PROTECTION_CYCLES: i64 = 1;
 const REVIEW_PERIOD_PER_ITEM_MS: u64 = 20;
 const MIN_REVIEW_PERIOD_MS: i64 = 5000;
 const MAX_REVIEW_PERIOD_MS: i64 = 300_000;
+/// New receipts are announced and applied within a shorter period, because reading all of them costs far less than a review.
+const NEWS_PERIOD_PER_RECEIPT_MS: i64 = 5;
 /// A robot lists its [`RelayOffers`], and observations up to this age. Hubs forget the receipts of older ones, and would request them for ever.
 const MAX_AGE_CYCLES: i64 = 24;
 /// A robot lists at most this many observations at once, the newest.
@@ -142,9 +144,41 @@ fn compute_review_period_ms(item_count: u64) -> i64 {
     ((item_count * REVIEW_PERIOD_PER_ITEM_MS) as i64).clamp(MIN_REVIEW_PERIOD_MS, MAX_REVIEW_PERIOD_MS)
 }
 
+/// Detects new receipts. Whoever acts on older ones fills a robot's pass with copies that have arrived.
+#[derive(Default)]
+struct ReceiptWatch {
+    generation: u64,
+    timer: Timer,
+}
+
+impl ReceiptWatch {
+    fn poll_news(&mut self, now: Timestamp, ledger: &ReceiptLedger) -> bool {
+        let period_ms =
+            (ledger.count_possible_receipts() as i64 * NEWS_PERIOD_PER_RECEIPT_MS).max(MIN_REVIEW_PERIOD_MS);
+        let has_news = self.generation != ledger.generation() && self.timer.poll(now, period_ms);
+        if has_news {
+            self.generation = ledger.generation();
+        }
+        has_news
+    }
+}
+
+/// Returns what all `targets` have, or `None` if there is none. This node has `held`.
+fn collect_replicated(
+    context: &Context,
+    ledger: &ReceiptLedger,
+    targets: &Targets,
+    held: &AliasSet,
+) -> Option<AliasSet> {
+    let collect_stored = |station: &NodeId| {
+        if *station == context.id() { held.clone() } else { ledger.collect_receipted(|author| author == *station) }
+    };
+    targets.stations.iter().map(collect_stored).reduce(|left, right| left.intersection(&right))
+}
+
 /// What a hub knows from the targets' receipts.
 struct HubView {
-    /// What every target has.
+    /// What every target has. New receipts update it, and the other fields only at the next review.
     replicated: AliasSet,
     /// What the hub holds beyond that.
     needed: AliasSet,
@@ -161,10 +195,7 @@ impl HubView {
     /// Returns `None` without a target.
     fn build(context: &Context, records: &RecordTable, ledger: &ReceiptLedger, held: &AliasSet) -> Option<Self> {
         let targets = collect_targets(context, records);
-        let collect_stored = |station: &NodeId| {
-            if *station == context.id() { held.clone() } else { ledger.collect_receipted(|author| author == *station) }
-        };
-        let replicated = targets.stations.iter().map(collect_stored).reduce(|left, right| left.intersection(&right))?;
+        let replicated = collect_replicated(context, ledger, &targets, held)?;
         let needed = held.difference(&replicated);
         let exposed = match context.role {
             Role::Station => {
@@ -213,7 +244,9 @@ impl HubView {
             ranked.sort_by(|left, right| right.0.total_cmp(&left.0));
             ranked.into_iter().take(STOCK_COUNT as usize).map(|(_, alias)| alias).collect()
         });
-        select_preferred(&self.exposed.aliases().difference(listed), &stock.difference(listed), free_count)
+        let [exposed, stock] =
+            [self.exposed.aliases(), stock].map(|set| set.difference(listed).difference(&self.replicated));
+        select_preferred(&exposed, &stock, free_count)
     }
 }
 
@@ -252,6 +285,7 @@ fn select_recent(
 #[derive(Default)]
 struct LinkState {
     timer: Timer,
+    receipt_watch: ReceiptWatch,
     /// Whether this hub has invited its peer, or this robot has been invited.
     has_invitation: bool,
     /// What the peer has stated in [`RelayNeed::precedes_prefetch`].
@@ -291,6 +325,7 @@ pub struct RobotRelay {
     /// On a hub. `None` without a target.
     view: Option<HubView>,
     view_timer: Timer,
+    receipt_watch: ReceiptWatch,
     /// At the last review of a link to a robot: whether some target was probably running.
     has_running_target: bool,
     /// On a robot: that of the requests at its last list.
@@ -330,7 +365,10 @@ impl RobotRelay {
         let state = self.links.entry(peer).or_default();
         state.precedes_prefetch = need.precedes_prefetch;
         state.relay_bytes = need.max_relay_bytes;
-        state.takes_records |= need.takes_records;
+        if need.takes_records && !state.takes_records {
+            // The link's first announcement has probably preceded this statement.
+            (state.takes_records, state.receipt_watch) = (true, ReceiptWatch::default());
+        }
         state.max_receipt_bytes = need.max_receipt_bytes;
         state.routine_receipt_bytes = need.max_receipt_bytes / ROUTINE_RECEIPT_DIVISOR;
         if context.fleet().get_role(peer) == Some(Role::Robot) {
@@ -545,6 +583,37 @@ impl RobotRelay {
         self.create_candidates(context, link, inventory.iter_items(aliases))
     }
 
+    /// While there is a target, announces new receipts on `link`, and makes a hub review its robots' links by them.
+    fn apply_new_receipts(
+        &mut self,
+        context: &Context,
+        records: &RecordTable,
+        ledger: &ReceiptLedger,
+        inventory: &Inventory,
+        link: &mut Link,
+    ) {
+        if records.iter_kind(RecordKind::RELAY_REQUEST).next().is_none() {
+            return;
+        }
+        let state = self.links.entry(link.peer()).or_default();
+        let is_between_hubs = context.role != Role::Robot && link.peer_role() != Role::Robot;
+        if (is_between_hubs || (state.takes_records && !state.has_excess_receipts))
+            && state.receipt_watch.poll_news(context.now, ledger)
+            && !collect_targets(context, records).stations.is_empty()
+        {
+            link.exchange_mut().request_announcement();
+        }
+        if let Some(view) = self.view.as_mut().filter(|_| !is_between_hubs)
+            && self.receipt_watch.poll_news(context.now, ledger)
+            && let Some(replicated) =
+                collect_replicated(context, ledger, &collect_targets(context, records), inventory.held())
+            && replicated != view.replicated
+        {
+            view.replicated = replicated;
+            self.links.values_mut().for_each(|state| state.timer = Timer::default());
+        }
+    }
+
     /// Sends the messages that are due on `link`, and returns the payloads to queue on it.
     pub fn poll_spare_copies(
         &mut self,
@@ -554,10 +623,11 @@ impl RobotRelay {
         inventory: &Inventory,
         link: &mut Link,
     ) -> Option<AliasSet> {
+        self.apply_new_receipts(context, records, ledger, inventory, link);
         if context.role != Role::Robot && link.peer_role() != Role::Robot {
             return None;
         }
-        // A list from the peer restarts the timer, and nothing else changes a hub's answer sooner than its view.
+        // A list from the peer or a new receipt restarts the timer, and nothing else changes a hub's answer sooner than its view.
         let period_ms = self.view.as_ref().map_or(MIN_REVIEW_PERIOD_MS, |view| view.review_period_ms);
         let state = self.links.entry(link.peer()).or_default();
         if !state.timer.poll(context.now, period_ms) {

@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
-use cairn_model::message::Hello;
+use cairn_model::message::{Hello, RecordList};
 
 use super::*;
+use crate::gossip::to_version;
 
 /// More than the first offer of a link holds, so that the others wait in the queue.
 const ITEM_COUNT: u32 = 40;
@@ -176,4 +177,41 @@ fn robot_states_the_volume_of_its_planned_uplinks_less_its_captures() {
     assert!((900_000..1_000_000).contains(&idle_bytes), "{idle_bytes}");
     // The two captures stand for those of the next period, and are also this link's backlog.
     assert!((2..=4).contains(&((idle_bytes - loaded_bytes) / u64::from(SIZE_BYTES))), "{loaded_bytes}");
+}
+
+#[test]
+fn idle_link_uploads_custody_that_no_event_has_queued_once() {
+    let mut robot = Harness::new(ROBOT);
+    robot.open_link(SATELLITE);
+    robot.store_range(0, 0..SIZE_BYTES, StorageClass::Custody, Some(SECOND_ROBOT));
+    robot.advance_clock(5000);
+    assert_eq!(robot.list_offered(), [(0, TransferClass::Archive)]);
+    robot.pass_reply(SATELLITE, OfferStatus::Granted);
+    robot.node.poll_transfers(robot.now, SATELLITE, 1, 0, &mut Vec::new());
+    (0..2).for_each(|_| robot.advance_clock(5000));
+    assert_eq!(robot.list_offered().len(), 1);
+}
+
+/// Returns a hub whose backlog and records are so many that it reviews and announces them only once in minutes.
+fn create_busy_hub() -> Harness {
+    let mut satellite = create_hub(1000..9000, 0..ITEM_COUNT, false);
+    let create_entry = |subject| to_version(&sign_record(RecordKind::BOOKING, subject, STATION, START as u64, &()));
+    let entries = (0..500).map(create_entry).collect();
+    satellite.pass_message(SECOND_ROBOT, Message::Announce(RecordList { entries, is_last: true }));
+    satellite.pass_message(SECOND_ROBOT, Message::RelayNeed(RelayNeed { takes_records: true, ..RelayNeed::default() }));
+    satellite.open_link(STATION);
+    satellite.advance_clock(6000);
+    satellite
+}
+
+#[test]
+fn busy_hub_cancels_its_request_and_tells_the_robot_within_seconds_of_a_receipt() {
+    let mut satellite = create_busy_hub();
+    satellite.take_sent(SECOND_ROBOT);
+    satellite.pass_record(STATION, &sign_receipt(SECOND_STATION, 1, &Vec::from_iter(0..ITEM_COUNT)));
+    (0..6).for_each(|_| satellite.advance_clock(1000));
+    let sent = satellite.take_sent(SECOND_ROBOT);
+    let is_cancellation = |it: &Message| matches!(it, Message::RelayNeed(need) if need.replicated == create_set(0..ITEM_COUNT).to_encoded());
+    let has_receipt = |it: &Message| matches!(it, Message::Announce(list) if list.entries.iter().any(|it| it.key().kind == RecordKind::RECEIPT));
+    assert_eq!([sent.iter().any(is_cancellation), sent.iter().any(has_receipt)], [true, true]);
 }
