@@ -170,7 +170,8 @@ impl BeamScheduler {
                 None => (0, to_horizon_bytes(backlog, link.budget().get_rate())),
             };
             // Higher turns can stall a link's unsent transfers, unless the one that waits behind them lends them its own.
-            let lends_turn = horizon_bytes > 0 && link.scheduler().outranks_unsent(priority);
+            let lends_turn =
+                horizon_bytes > 0 && link.scheduler().last_beam_priority().is_some_and(|last| priority > last);
             if unsent_bytes < horizon_bytes || lends_turn {
                 let (share_bytes, peer) = (Reverse(self.equal_shares.get_count(peer)), Reverse(peer));
                 bids.push(Bid { is_first_payload, share_bytes, priority, peer, unsent_bytes, horizon_bytes });

@@ -234,10 +234,13 @@ impl LinkBudget {
     }
 
     /// Returns whether the link may take a multicast, which is faster than its own rate. That rate bounds what it takes over
-    /// the whole contact, and half of the remaining time stays free for payloads that have yet to arrive.
+    /// the whole contact, and half of the remaining time stays free for payloads that have yet to arrive. A half-duplex robot
+    /// hears nothing while it sends, and the volume of a link outside the plan is unknown.
     pub fn can_exceed_rate(&self, now: Timestamp) -> bool {
         let lead_ms = self.end_at.map_or(0, |end_at| end_at.saturating_sub(now).min(MAX_PLANNING_MS) / 2);
-        self.beam_bytes < self.compute_multicast_volume(now.saturating_add(lead_ms))
+        !self.is_half_duplex
+            && self.throughput_meter.is_none()
+            && self.beam_bytes < self.compute_multicast_volume(now.saturating_add(lead_ms))
     }
 
     /// Returns whether the rest of the contact has the time and the volume for a multicast of `size_bytes` and its repairs.
