@@ -17,9 +17,9 @@ mod sites;
 
 use bytes::{Buf, BufMut};
 
-pub use self::buckets::RunReader;
+pub use self::buckets::{RunQuery, RunReader};
 pub use self::builder::{EntryCells, RunBuilder, RunEntry};
-pub use self::pruner::{Pruner, SelectedItem};
+pub use self::pruner::{EssentialItems, Pruner, SelectedItem};
 use crate::Timestamp;
 use crate::alias::{Alias, StreamId};
 use crate::fleet::{Fleet, NodeId};
@@ -80,6 +80,7 @@ struct EntryExtent {
 }
 
 impl EntryExtent {
+    #[inline]
     fn get_radius_m(&self) -> f64 {
         f64::from(self.radius_mm) / 1000.0
     }
@@ -97,9 +98,10 @@ impl Record for EntryExtent {
     }
 
     #[inline]
-    fn decode(mut bytes: &[u8]) -> Self {
-        let position = Position { lat_e7: bytes.get_i32_le(), lon_e7: bytes.get_i32_le() };
-        Self { position, radius_mm: bytes.get_u32_le(), size_bytes: bytes.get_u32_le() }
+    fn decode(bytes: &[u8]) -> Self {
+        let &[lat, lon, radius, size] = bytes.as_chunks().0 else { unreachable!("a record has its size") };
+        let position = Position { lat_e7: i32::from_le_bytes(lat), lon_e7: i32::from_le_bytes(lon) };
+        Self { position, radius_mm: u32::from_le_bytes(radius), size_bytes: u32::from_le_bytes(size) }
     }
 }
 
@@ -293,6 +295,10 @@ impl RunHeader {
         let is_scan =
             |name: &str| fleet.model.get_kind(fleet.model.find_kind(name)).is_some_and(|kind| !kind.is_distinct);
         self.kinds.iter().any(|kind| is_scan(&kind.name) && !self.has_valid_occlusions(kind, fleet, Timestamp::MAX))
+    }
+
+    pub fn discard_occlusions(&mut self) {
+        self.kinds.iter_mut().for_each(|kind| kind.half_life_s = 0.0);
     }
 
     pub fn has_source(&self, node: NodeId) -> bool {

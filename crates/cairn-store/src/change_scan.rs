@@ -6,6 +6,7 @@
 //! without reading the area's history.
 
 mod neighbourhood;
+mod scans;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -24,6 +25,7 @@ use rusqlite::Connection;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::neighbourhood::Neighbourhood;
+use self::scans::list_essential_scans;
 use crate::area_scan::{AreaScan, ScannedRow, read_last_arrival};
 use crate::error::Result;
 use crate::index::corrections::{
@@ -32,6 +34,7 @@ use crate::index::corrections::{
 };
 use crate::index::item_row::ItemRow;
 use crate::index::row::find_row;
+use crate::index::runs::count_sealed_rows;
 use crate::index::tiles::{Holding, decode_keys, list_search_keys};
 use crate::removal_log::Removal;
 use crate::store::Store;
@@ -42,6 +45,8 @@ const MAX_CHECKED_ARRIVAL_COUNT: usize = 10_000;
 const MAX_CHANGED_COUNT: usize = 20_000;
 /// Around more scans than this, every scan of the area counts as a neighbour.
 const MAX_NEIGHBOURHOOD_COUNT: usize = 1024;
+/// With more rows than this in the area's runs, neighbours come from those.
+const MAX_SEALED_ROW_COUNT: usize = 2000;
 
 const ALL_TIMES: RangeInclusive<Timestamp> = Timestamp::MIN..=Timestamp::MAX;
 
@@ -115,6 +120,7 @@ impl StoredRow {
 }
 
 struct ChangeScanner<'a> {
+    store: &'a Store,
     snapshot: &'a Connection,
     request: ChangeRequest<'a>,
     cursor: i64,
@@ -126,6 +132,8 @@ struct ChangeScanner<'a> {
     deleted_successors: Vec<Successor>,
     scan: AreaScan,
     candidates: Vec<ChangeCandidate>,
+    /// The result of [`list_essential_scans`], once neighbours are needed in a long history.
+    essential_scans: Option<Vec<(u64, Neighbourhood)>>,
 }
 
 impl ChangeScanner<'_> {
@@ -349,7 +357,22 @@ impl ChangeScanner<'_> {
                 Neighbourhood::new(item.kind, item.position, *radius_m, model.resolution)
             })
             .collect();
+        if neighbourhoods.is_empty() {
+            return Ok(());
+        }
+        let since = self.request.query.since.unwrap_or(Timestamp::MIN);
+        if self.essential_scans.is_none()
+            && count_sealed_rows(self.snapshot, &self.request.watched.keys, since)? > MAX_SEALED_ROW_COUNT
+        {
+            self.essential_scans =
+                Some(list_essential_scans(self.store, self.snapshot, self.request, &self.loaded_ids)?);
+        }
         let mut ids = Vec::new();
+        if let Some(scans) = &self.essential_scans {
+            let is_near = |own: &Neighbourhood| neighbourhoods.iter().any(|other| other.overlaps(own));
+            ids.extend(scans.iter().filter(|(_, own)| is_near(own)).map(|(id_prefix, _)| id_prefix));
+            return self.load_with_corrections(ids);
+        }
         if neighbourhoods.len() > MAX_NEIGHBOURHOOD_COUNT {
             self.visit_rows(Holding::Payload, &self.request.watched.keys, ALL_TIMES, 0, |row| {
                 ids.extend((!model.is_distinct(row.find_kind(model))).then_some(row.id_prefix()));
@@ -424,6 +447,8 @@ impl Store {
                 return Ok(None);
             };
             let scanner = ChangeScanner {
+                store: self,
+                essential_scans: None,
                 snapshot: &snapshot,
                 request,
                 cursor,

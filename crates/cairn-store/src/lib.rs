@@ -76,7 +76,7 @@ pub use packs::{
 pub use payload::PayloadReader;
 pub use quarantine::QuarantineSummary;
 pub use repair::{RepairReport, check_directory, repair_directory, visit_indexed_packs};
-pub use runs::{RunLimits, RunPages, RunScan, RunSealer, SealerProgress};
+pub use runs::{RunLimits, RunPages, RunScan, RunSealer, RunSource, SealerProgress, SharedSnapshot};
 pub use scrub::{DamageReport, ScrubReport};
 pub use store::Store;
 pub use writer::{PutWriter, ReceptionWriter, StoredPayload};

@@ -3,10 +3,13 @@
 //! The [`RunSealer`] builds them in the background, one key and period at a time, so a start and a migration wait for none.
 //! A query reads directly whatever has no valid run, and so is right at every stage of that work.
 
+mod pages;
 mod rows;
 mod rules;
 mod scan;
 mod sealer;
+mod summaries;
 
-pub use self::scan::{RunPages, RunScan};
+pub use self::pages::{RunPages, SharedSnapshot};
+pub use self::scan::{RunScan, RunSource};
 pub use self::sealer::{RunLimits, RunSealer, SealerProgress};

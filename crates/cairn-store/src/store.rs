@@ -119,6 +119,11 @@ impl Store {
     }
 
     pub(crate) fn read_index<T>(&self, read: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
+        self.read_index_exclusively(|connection| read(connection))
+    }
+
+    /// Unlike a shared reference to a connection, this one can pass to another thread.
+    pub(crate) fn read_index_exclusively<T>(&self, read: impl FnOnce(&mut Connection) -> Result<T>) -> Result<T> {
         self.0.connections.run_read(read).inspect_err(|error| self.0.volume.report_index_damage(error))
     }
 }

@@ -1,23 +1,26 @@
 //! Reads the buckets of runs, and finds which of their entries match a query's ground and `since`.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use geo::Coord;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::sites::Sites;
-use super::{Bucket, Column, EntryExtent, EntryGrade, EntryIdentity, Record, RunHeader, RunKind};
+use super::{Bucket, Column, EntryExtent, EntryGrade, EntryIdentity, Record, RunHeader};
 use crate::Timestamp;
 use crate::fleet::Fleet;
 use crate::footprint::Outline;
-use crate::grid::{Cell, Region};
+use crate::grid::{Cell, Position, Region};
 use crate::query_area::QueryArea;
 use crate::ranking::Query;
 use crate::shape::Shape;
+use crate::shape::cover::list_sample_positions;
 use crate::shape::local::Contact;
 use crate::value::KindId;
 
-/// The storage of the runs of one query. `run_index` is an index into the headers that the [`super::Pruner`] has.
+/// The storage of the runs of one query. `run_index` is an index into the headers of the [`RunQuery`].
 pub trait RunReader {
     type Error;
 
@@ -53,14 +56,73 @@ pub struct Match {
     pub extent: EntryExtent,
 }
 
+/// What the [`super::Pruner`]s of one query share.
+pub struct RunQuery<'a> {
+    pub(super) area: &'a QueryArea,
+    reached_region: Region,
+    pub(super) fleet: &'a Fleet,
+    pub(super) query: &'a Query,
+    pub(super) now: Timestamp,
+    headers: Vec<RunHeader>,
+    /// The entries with these ids make no other dispensable.
+    uncertain_ids: Option<&'a FxHashSet<u64>>,
+    sample_positions: OnceLock<Vec<Position>>,
+}
+
+impl<'a> RunQuery<'a> {
+    /// `reached_region` has the cells within [`super::get_entry_reach_m`] of `area`. The runs have each id once, and nothing
+    /// that is retracted.
+    pub fn new(
+        (area, reached_region): (&'a QueryArea, Region),
+        fleet: &'a Fleet,
+        query: &'a Query,
+        now: Timestamp,
+        headers: Vec<RunHeader>,
+    ) -> Self {
+        let sample_positions = OnceLock::new();
+        Self { area, reached_region, fleet, query, now, headers, uncertain_ids: None, sample_positions }
+    }
+
+    /// The essential scans are then those of the ground with or without any of `ids`. A run that has one of those must have
+    /// [discarded](RunHeader::discard_occlusions) its occlusions.
+    #[must_use]
+    pub fn with_uncertain_ids(self, ids: &'a FxHashSet<u64>) -> Self {
+        Self { uncertain_ids: Some(ids), ..self }
+    }
+
+    /// Returns the queried kinds that have entries.
+    pub fn list_kinds(&self) -> BTreeSet<Option<KindId>> {
+        let kinds = self.headers.iter().flat_map(|header| &header.kinds);
+        kinds
+            .map(|kind| self.fleet.model.find_kind(&kind.name))
+            .filter(|kind| self.query.includes_kind(*kind))
+            .collect()
+    }
+
+    /// Returns the indexes of the runs, that with the newest entry first.
+    pub(super) fn list_runs(&self) -> Vec<u32> {
+        let mut indexes = Vec::from_iter(0..self.headers.len() as u32);
+        indexes.sort_by_key(|index| std::cmp::Reverse(self.headers[*index as usize].newest_at));
+        indexes
+    }
+
+    /// By ascending latitude.
+    pub(super) fn get_sample_positions(&self) -> &[Position] {
+        self.sample_positions.get_or_init(|| {
+            let mut positions = list_sample_positions(self.area.shape());
+            positions.sort_unstable_by_key(|position| position.lat_e7);
+            positions
+        })
+    }
+}
+
 pub struct BucketReader<'a, R> {
     pub area: &'a QueryArea,
     pub fleet: &'a Fleet,
-    pub query: &'a Query,
     pub sites: Sites<'a>,
-    headers: Vec<RunHeader>,
-    /// By run: whether one of its sources is a revoked robot.
-    has_revoked_source: Vec<bool>,
+    run_query: &'a RunQuery<'a>,
+    /// By run: whether [`Self::is_unconfirmed`] has to read.
+    may_be_unconfirmed: Vec<bool>,
     reader: R,
     bytes: Vec<u8>,
     /// By [`Bucket::footprint_hash`] and cell.
@@ -68,22 +130,17 @@ pub struct BucketReader<'a, R> {
 }
 
 impl<'a, R: RunReader> BucketReader<'a, R> {
-    pub fn new(
-        (area, reached_region): (&'a QueryArea, &'a Region),
-        fleet: &'a Fleet,
-        query: &'a Query,
-        headers: Vec<RunHeader>,
-        reader: R,
-    ) -> Self {
+    pub fn new(run_query: &'a RunQuery<'a>, reader: R) -> Self {
+        let RunQuery { area, fleet, reached_region, headers, uncertain_ids, .. } = run_query;
         let revoked = &fleet.retractions.unconfirmed_sources;
-        let has_revoked_source = |header: &RunHeader| revoked.iter().any(|source| header.has_source(source.node));
+        let may_be_unconfirmed =
+            |header: &RunHeader| uncertain_ids.is_some() || revoked.iter().any(|source| header.has_source(source.node));
         Self {
             area,
             fleet,
-            query,
             sites: Sites::new(area, reached_region),
-            has_revoked_source: headers.iter().map(has_revoked_source).collect(),
-            headers,
+            run_query,
+            may_be_unconfirmed: headers.iter().map(may_be_unconfirmed).collect(),
             reader,
             bytes: Vec::new(),
             uniform_matches: FxHashMap::default(),
@@ -96,7 +153,7 @@ impl<'a, R: RunReader> BucketReader<'a, R> {
         indexes: Range<u32>,
     ) -> Result<impl Iterator<Item = T>, R::Error> {
         self.bytes.clear();
-        let offset = self.headers[run_index as usize].get_offset(T::COLUMN);
+        let offset = self.run_query.headers[run_index as usize].get_offset(T::COLUMN);
         let range = offset + indexes.start as usize * T::SIZE_BYTES..offset + indexes.end as usize * T::SIZE_BYTES;
         self.reader.read_column(run_index as usize, T::COLUMN, range, &mut self.bytes)?;
         Ok(self.bytes.chunks_exact(T::SIZE_BYTES).map(T::decode))
@@ -106,30 +163,21 @@ impl<'a, R: RunReader> BucketReader<'a, R> {
         Ok(self.iter_records(near.run_index, index..index + 1)?.next().expect("the reader returns the whole range"))
     }
 
-    /// Returns the indexes of the runs, that with the newest entry first.
-    pub fn list_runs(&self) -> Vec<u32> {
-        let mut indexes = Vec::from_iter(0..self.headers.len() as u32);
-        indexes.sort_by_key(|index| std::cmp::Reverse(self.headers[*index as usize].newest_at));
-        indexes
-    }
-
-    /// Replaces `near_buckets` with those of one run.
+    /// Replaces `near_buckets` with those of `kind` in one run.
     pub fn load_buckets(
         &mut self,
         run_index: u32,
-        now: Timestamp,
+        kind: Option<KindId>,
         near_buckets: &mut Vec<NearBucket>,
     ) -> Result<(), R::Error> {
-        let (mut first_bucket, mut first_entry, query) = (0, 0, self.query);
+        let RunQuery { fleet, query, now, headers, .. } = self.run_query;
+        let (header, mut first_bucket, mut first_entry) = (&headers[run_index as usize], 0, 0);
         near_buckets.clear();
-        for kind_index in 0..self.headers[run_index as usize].kinds.len() {
-            let header = &self.headers[run_index as usize];
-            let run_kind @ &RunKind { bucket_count, entry_count, .. } = &header.kinds[kind_index];
-            let kind = self.fleet.model.find_kind(&run_kind.name);
-            let has_valid_occlusions = header.has_valid_occlusions(run_kind, self.fleet, now);
-            let (indexes, mut end_index) = (first_bucket..first_bucket + bucket_count, first_entry);
-            (first_bucket, first_entry) = (indexes.end, first_entry + entry_count);
-            if query.includes_kind(kind) {
+        for run_kind in &header.kinds {
+            let (indexes, mut end_index) = (first_bucket..first_bucket + run_kind.bucket_count, first_entry);
+            (first_bucket, first_entry) = (indexes.end, first_entry + run_kind.entry_count);
+            if fleet.model.find_kind(&run_kind.name) == kind {
+                let has_valid_occlusions = header.has_valid_occlusions(run_kind, fleet, *now);
                 near_buckets.extend(self.iter_records(run_index, indexes)?.map(|mut bucket: Bucket| {
                     let first_index = end_index;
                     end_index += bucket.entry_count;
@@ -153,7 +201,8 @@ impl<'a, R: RunReader> BucketReader<'a, R> {
 
     /// Returns whether it is known without reading them that all entries match.
     pub fn matches_all(&self, near: &NearBucket) -> bool {
-        Some(near.bucket.oldest_at) >= self.query.since && self.sites.get_site(near.site_index).ground.is_none()
+        Some(near.bucket.oldest_at) >= self.run_query.query.since
+            && self.sites.get_site(near.site_index).ground.is_none()
     }
 
     /// Replaces `grades` with those of all the bucket's entries.
@@ -167,7 +216,7 @@ impl<'a, R: RunReader> BucketReader<'a, R> {
     /// Replaces `matches` with those of the bucket.
     pub fn load_matches(&mut self, near: &NearBucket, matches: &mut Vec<Match>) -> Result<(), R::Error> {
         matches.clear();
-        let (bucket, since) = (&near.bucket, self.query.since);
+        let (bucket, since) = (&near.bucket, self.run_query.query.since);
         let mut indexes = near.first_index..near.first_index + bucket.entry_count;
         if Some(bucket.oldest_at) < since {
             let grades = self.iter_records::<EntryGrade>(near.run_index, indexes.clone())?;
@@ -234,12 +283,13 @@ impl<'a, R: RunReader> BucketReader<'a, R> {
         self.reader.read_outline(near.run_index as usize, captured_at, arrival).map(Some)
     }
 
-    /// See [`crate::fleet::Retractions::is_unconfirmed`].
+    /// See [`crate::fleet::Retractions::is_unconfirmed`]. An uncertain id counts too.
     pub fn is_unconfirmed(&mut self, near: &NearBucket, index: u32) -> Result<bool, R::Error> {
-        if !self.has_revoked_source[near.run_index as usize] {
+        if !self.may_be_unconfirmed[near.run_index as usize] {
             return Ok(false);
         }
         let EntryIdentity { alias, id_prefix, .. } = self.read_record(near, index)?;
-        Ok(self.fleet.retractions.is_unconfirmed(id_prefix, alias.stream))
+        Ok(self.fleet.retractions.is_unconfirmed(id_prefix, alias.stream)
+            || self.run_query.uncertain_ids.is_some_and(|ids| ids.contains(&id_prefix)))
     }
 }

@@ -11,6 +11,7 @@ use super::{EntryGrade, EntryIdentity, compute_cell_value};
 use crate::Timestamp;
 use crate::footprint::Footprint;
 use crate::ranking::{Contender, Steps};
+use crate::value::KindId;
 
 /// Orders entries by their own values. The bits of floats that are not negative have their order.
 type Priority = (u64, Timestamp);
@@ -35,6 +36,7 @@ impl ContenderSearch<'_> {
     ) -> Result<Vec<EntryKey>, R::Error> {
         let mut best = BinaryHeap::<Reverse<(Priority, EntryKey)>>::new();
         let (mut matches, mut grades) = (Vec::new(), Vec::new());
+        let earliest_at = buckets.first().map_or(0, |near| self.find_earliest_time(reader, near.kind, buckets));
         for (near, bucket_index) in buckets.iter().zip(0..) {
             let (bucket, site) = (&near.bucket, reader.sites.get_site(near.site_index));
             let kind = reader.fleet.model.get_kind(near.kind);
@@ -44,6 +46,10 @@ impl ContenderSearch<'_> {
             let has_room = |best: &BinaryHeap<Reverse<(Priority, EntryKey)>>, contender: &Contender| {
                 best.len() < self.max_count || best.peek().is_some_and(|least| get_priority(contender) > least.0.0)
             };
+            // Most buckets end here, without their values.
+            if bucket.newest_at < earliest_at {
+                continue;
+            }
             let slot_bits = bucket.cell_bits & site.region_bits | site.own_bit;
             let bound = Contender {
                 kind: near.kind,
@@ -78,6 +84,38 @@ impl ContenderSearch<'_> {
             }
         }
         Ok(best.into_iter().map(|Reverse((_, key))| key).collect())
+    }
+
+    /// Returns a time before which no entry of `buckets`, which are of `kind`, is a contender.
+    fn find_earliest_time<R>(
+        &self,
+        reader: &BucketReader<R>,
+        kind: Option<KindId>,
+        buckets: &[NearBucket],
+    ) -> Timestamp {
+        let Some(definition) = reader.fleet.model.get_kind(kind) else { return Timestamp::MIN };
+        let buckets = buckets.iter().map(|near| &near.bucket);
+        let (importance, slot_count) = buckets.fold((0.0, 0), |(importance, count), bucket| {
+            (bucket.max_importance.max(importance), bucket.max_cell_count.max(count))
+        });
+        let may_matter = |captured_at| {
+            let cell_value = compute_cell_value(definition, importance, captured_at, self.now);
+            let slot_count = slot_count.into();
+            let bound = Contender {
+                kind,
+                cell_value,
+                slot_count,
+                captured_at,
+                size_bytes: 0,
+                source: None,
+                is_unconfirmed: false,
+            };
+            self.steps.may_change_ranking_anywhere(&bound) || self.steps.may_change_repeats(&bound, None)
+        };
+        // Each age is a quarter more than the previous one.
+        let ages_ms = std::iter::successors(Some(1000_i64), |age_ms| age_ms.checked_add(age_ms / 4));
+        let mut times = ages_ms.map(|age_ms| self.now.saturating_sub(age_ms));
+        times.find(|captured_at| !may_matter(*captured_at)).unwrap_or(Timestamp::MIN)
     }
 
     /// Each further column is read only if the entry passes without it.

@@ -82,11 +82,13 @@ impl Ellipse {
     }
 }
 
-/// Unlike `f64::floor`, it needs no call on the baseline of x86-64.
+/// Unlike `f64::floor` and a cast, it is two additions on the baseline of x86-64. An integer may give its predecessor, which the
+/// margins allow.
 #[inline]
 fn floor(number: f64) -> i32 {
-    let truncated = number as i32;
-    truncated - i32::from(number < f64::from(truncated))
+    /// The sum with it has units in its last bit.
+    const ROUNDING_TERM: f64 = (3_u64 << 51) as f64;
+    (number - 0.5 + ROUNDING_TERM).to_bits() as i32
 }
 
 /// The squares of one ground.

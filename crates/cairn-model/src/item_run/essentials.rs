@@ -1,7 +1,7 @@
 //! The entries of one kind on which an answer's coverage and the membership of its scans depend.
 //!
 //! Those are the most valuable entry of each slot, the newest and the oldest, the scans that may be visible, and for a distinct
-//! kind enough footprints to cover the same sample points as all do. An entry that was captured after the node's time is
+//! kind those whose boundaries pass through a sample point. An entry that was captured after the node's time is
 //! essential too. Neither it nor an unconfirmed entry makes another dispensable.
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -337,6 +337,10 @@ impl<'a> Essentials<'a> {
             }
         }
         Ok(())
+    }
+
+    pub fn list_covered_positions(&self) -> Vec<Position> {
+        self.share.as_ref().map(|share| share.points.list_covered_positions()).unwrap_or_default()
     }
 
     /// Returns the essential entries, with repeats.

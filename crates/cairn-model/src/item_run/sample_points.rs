@@ -1,4 +1,4 @@
-//! The points at which `covered_share` is measured, and which of them the selected entries of one kind do not cover yet.
+//! The points at which `covered_share` is measured, and which of them the entries of one kind do not cover yet.
 
 use geo::Coord;
 
@@ -73,23 +73,28 @@ impl<'a> UncoveredPoints<'a> {
     }
 
     /// Marks the points that certainly lie in the footprint, which is `shape` within `disc`, or else `disc`. Returns whether
-    /// one that was uncovered may lie in it.
+    /// it is undecided for another.
     pub fn cover_points(&mut self, site: &Site, site_index: u32, disc: (Position, f64), shape: Option<&Shape>) -> bool {
         let (position, radius_m) = disc;
         let points: Vec<_> = self.iter_points_in(site, site_index, disc).collect();
         let Some(shape) = shape else {
             let min_squared_distance = (radius_m - site.tolerance_m).max(0.0).powi(2) as f32;
             points.iter().for_each(|(index, distance)| self.is_covered[*index] = *distance < min_squared_distance);
-            return !points.is_empty();
+            return points.iter().any(|(index, _)| !self.is_covered[*index]);
         };
         let map = FlatMap::new(position);
-        let (local, mut may_cover) = (LocalShape::new(shape, &map, radius_m + 2.0 * site.tolerance_m, 0.0), false);
+        let (local, mut is_undecided) = (LocalShape::new(shape, &map, radius_m + 2.0 * site.tolerance_m, 0.0), false);
         for (index, _) in points {
             let point = map.project_position(self.positions[index]);
-            may_cover |= local.test_disc(point, 0.0) != Contact::Disjoint;
             self.is_covered[index] = local.contains_disc(point, 0.0);
+            is_undecided |= !self.is_covered[index] && local.test_disc(point, 0.0) != Contact::Disjoint;
         }
-        may_cover
+        is_undecided
+    }
+
+    pub fn list_covered_positions(&self) -> Vec<Position> {
+        let covered = self.positions.iter().zip(&self.is_covered).filter(|(_, is_covered)| **is_covered);
+        covered.map(|(position, _)| *position).collect()
     }
 }
 

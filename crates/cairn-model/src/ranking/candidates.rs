@@ -15,7 +15,7 @@ use crate::Timestamp;
 use crate::clock::is_in_future;
 use crate::fleet::{Fleet, NodeId};
 use crate::footprint::Footprint;
-use crate::grid::{Cell, CellMask, Region, Tile};
+use crate::grid::{Cell, CellMask, Position, Region, Tile};
 use crate::item::Item;
 use crate::query_area::{QueryArea, RESERVED_ITEM_COUNT};
 use crate::shape::cover::{GroundSample, StackedFootprint, mark_visible};
@@ -166,6 +166,8 @@ pub struct Candidates<'a> {
     word_count: u32,
     slots_by_tile: FxHashMap<(Tile, Option<KindId>), TileSlots>,
     omissions: Omissions,
+    /// Each with its index in [`Ground::figures`].
+    covered_points: Vec<(KindId, u32)>,
 }
 
 impl<'a> Candidates<'a> {
@@ -195,6 +197,7 @@ impl<'a> Candidates<'a> {
             word_count: 0,
             slots_by_tile: FxHashMap::default(),
             omissions: Omissions::default(),
+            covered_points: Vec::new(),
         }
     }
 
@@ -229,6 +232,16 @@ impl<'a> Candidates<'a> {
     /// Sets the totals of the matches that are not added. The ranking is right only if [`super::Steps`] rules all of them out.
     pub fn set_omissions(&mut self, omissions: Omissions) {
         self.omissions = omissions;
+    }
+
+    /// Counts `positions` in the `covered_share` of `kind`. They are sample points that omitted items cover.
+    pub fn add_covered_positions(&mut self, kind: KindId, positions: &[Position]) {
+        /// More than the rounding of a position, and less than its distance from the boundary of a footprint that marks it.
+        const RADIUS_M: f64 = 0.04;
+        if let Some(Ground { figures, .. }) = &mut self.ground {
+            let indexes = positions.iter().map(|position| figures.add_disc(position.to_coord(), RADIUS_M));
+            self.covered_points.extend(indexes.map(|index| (kind, index)));
+        }
     }
 
     /// Returns the totals of the omitted items that an answer without limits would list, by kind.
@@ -473,6 +486,7 @@ impl<'a> Candidates<'a> {
         };
         let mut by_kind: Vec<_> = (0..self.fleet.model.kinds.len() as u8).map(KindId).map(create_coverage).collect();
         let mut figures_by_kind = vec![Vec::new(); by_kind.len()];
+        self.covered_points.iter().for_each(|(kind, index)| figures_by_kind[usize::from(kind.0)].push(*index));
         let lists_all = self.query.selection == Selection::All;
         let mut covered_bits = vec![0; self.count_words()];
         for entry in self.entries.iter().filter(|entry| lists_all || entry.membership == Membership::Required) {

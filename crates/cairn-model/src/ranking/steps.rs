@@ -184,6 +184,12 @@ impl Steps {
         claims_quota || self.may_be_listed(contender, cells.map(find_slot))
     }
 
+    /// As [`Self::may_change_ranking`], for an item in any cells.
+    pub fn may_change_ranking_anywhere(&self, contender: &Contender) -> bool {
+        let may_claim_quota = self.distinct_kinds.contains(contender.kind) && !self.large_sources.is_empty();
+        may_claim_quota || self.may_be_listed(contender, std::iter::repeat_n(None, contender.slot_count as usize))
+    }
+
     /// Returns false only if the item is not among the repeats that decide the value of a candidate which could be listed.
     /// Without its `footprint`, it may lie anywhere.
     pub fn may_change_repeats(&self, contender: &Contender, footprint: Option<Footprint>) -> bool {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use geo::{Coord, Line};
 use smallvec::SmallVec;
 
-use super::distance::{METRES_PER_DEGREE, Neighbourhood, find_nearest_point};
+use super::distance::{METRES_PER_DEGREE, Neighbourhood};
 use super::quadtree::is_crossed;
 use super::{Shape, TOLERANCE_M};
 use crate::grid::{EARTH_RADIUS_M, Position};
@@ -73,7 +73,7 @@ struct CrossedPart {
 
 pub struct LocalShape {
     /// Those that a tested disc can reach.
-    edges: SmallVec<[Line; 2]>,
+    edges: SmallVec<[FlatEdge; 2]>,
     crossed_edges: SmallVec<[Line; 2]>,
     crossed_parts: SmallVec<[CrossedPart; 1]>,
     /// One part encloses every tested point.
@@ -106,9 +106,10 @@ impl LocalShape {
             let start = local.crossed_edges.len();
             for (_, edge) in part.iter_edges_in(Neighbourhood::around_point(centre, extent_m + tolerance_m).bounds) {
                 let edge = Line::new(project_point(edge.start), project_point(edge.end));
-                let distance_m = compute_squared_distance(edge, Coord::zero()).sqrt();
+                let flat_edge = FlatEdge::new(edge);
+                let distance_m = flat_edge.compute_squared_distance(Coord::zero()).sqrt();
                 if distance_m <= extent_m + tolerance_m {
-                    local.edges.push(edge);
+                    local.edges.push(flat_edge);
                 }
                 if part.is_filled && distance_m <= max_offset_m + tolerance_m {
                     local.crossed_edges.push(edge);
@@ -129,7 +130,7 @@ impl LocalShape {
     fn compute_squared_edge_distance(&self, point: Coord) -> f64 {
         // Unlike `f64::min`, this is one instruction.
         let select_min = |left: f64, right: f64| if left < right { left } else { right };
-        self.edges.iter().map(|edge| compute_squared_distance(*edge, point)).fold(f64::INFINITY, select_min)
+        self.edges.iter().map(|edge| edge.compute_squared_distance(point)).fold(f64::INFINITY, select_min)
     }
 
     /// Returns true only if a part encloses `point`. With `is_centre_on_boundary`, false is no answer.
@@ -164,9 +165,26 @@ impl LocalShape {
     }
 }
 
-#[inline]
-fn compute_squared_distance(edge: Line, point: Coord) -> f64 {
-    find_nearest_point(edge, point, 1.0).squared_degrees
+/// An edge with the one division that its distances need.
+struct FlatEdge {
+    start: Coord,
+    delta: Coord,
+    scaled_delta: Coord,
+}
+
+impl FlatEdge {
+    fn new(edge: Line) -> Self {
+        let delta = edge.delta();
+        Self { start: edge.start, delta, scaled_delta: delta / (delta.x * delta.x + delta.y * delta.y + 1e-12) }
+    }
+
+    #[inline]
+    fn compute_squared_distance(&self, point: Coord) -> f64 {
+        let offset = point - self.start;
+        let fraction = offset.x * self.scaled_delta.x + offset.y * self.scaled_delta.y;
+        let rest = offset - self.delta * fraction.clamp(0.0, 1.0);
+        rest.x * rest.x + rest.y * rest.y
+    }
 }
 
 #[cfg(test)]

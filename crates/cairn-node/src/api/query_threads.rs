@@ -11,6 +11,7 @@ use std::thread;
 
 use axum::http::StatusCode;
 use parking_lot::Mutex;
+use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::oneshot;
 
@@ -83,6 +84,14 @@ pub fn run_pipeline<T>(
             first()
         })
     })
+}
+
+/// Runs `operation` for each of `inputs`, on this thread and its helpers.
+pub fn map_in_parallel<I: Send, O: Send>(
+    inputs: &mut [I],
+    operation: impl Fn(&mut I) -> O + Sync + Send,
+) -> ApiResult<Vec<O>> {
+    run_with_helpers(|pool| pool.install(|| inputs.par_iter_mut().with_max_len(1).map(operation).collect()))
 }
 
 /// Drops `value` on one of this thread's helpers, without waiting. A robot unmaps each large allocation that it frees.

@@ -14,11 +14,13 @@ use crate::error::{Result, StoreError};
 
 /// The store's own entry. The keys of the state machine's start with a letter.
 pub const UNMARKED_ENTRY_KEY: &[u8] = b"\0unmarked";
-/// Each connection takes two file descriptors, and has its own page cache. The API's limits leave one for every request.
+/// Each connection takes two file descriptors, and has its own page cache.
 const MAX_CONNECTION_COUNT: usize = 16;
 /// A query of runs uses more statements than the default of 16.
 const MAX_CACHED_STATEMENT_COUNT: usize = 48;
 const MAX_CACHE_BYTES: u64 = 2 << 20;
+/// A read that finds no free connection then tries the others again: this one may be a long read's, or its own query's.
+const SLOT_TIMEOUT: Duration = Duration::from_millis(2);
 /// A nested read would wait for its own thread.
 const FIRST_CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -53,9 +55,13 @@ impl ConnectionPool {
     }
 
     /// A failure to open a connection says nothing about the index, so the read then waits for the first one.
-    pub fn run_read<T>(&self, read: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
-        let wait_for_slot = || self.slots[rand::random_range(0..MAX_CONNECTION_COUNT)].lock();
-        let mut slot = self.slots.iter().find_map(Mutex::try_lock).unwrap_or_else(wait_for_slot);
+    pub fn run_read<T>(&self, read: impl FnOnce(&mut Connection) -> Result<T>) -> Result<T> {
+        let wait_for_slot = || self.slots[rand::random_range(0..MAX_CONNECTION_COUNT)].try_lock_for(SLOT_TIMEOUT);
+        let mut slot = loop {
+            if let Some(slot) = self.slots.iter().find_map(Mutex::try_lock).or_else(wait_for_slot) {
+                break slot;
+            }
+        };
         if slot.is_none() {
             match self.open_connection() {
                 Ok(connection) => *slot = Some(connection),
@@ -67,7 +73,7 @@ impl ConnectionPool {
                 }
             }
         }
-        read(slot.as_ref().expect("the first slot always has a connection"))
+        read(slot.as_mut().expect("the first slot always has a connection"))
     }
 }
 

@@ -7,8 +7,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use cairn_model::fleet::Role;
 use cairn_model::transfer::TransferClass::Delivery;
 use cairn_testbed::cluster::{CaptureHistory, Cluster, ClusterNode, ClusterOptions, StateLocation};
+use cairn_testbed::scenario::ContactRow;
 use rand::prelude::*;
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
@@ -149,9 +151,9 @@ impl Bench<'_> {
             format!("{west},{south},{east},{north}")
         };
         let paths = [
-            ("list", format!("/v1/observations?partial=true&bbox={}", format_box(0.0))),
-            ("list a day", format!("/v1/observations?partial=true&bbox={}&datetime={since}/..", format_box(0.0))),
-            ("list quiet", format!("/v1/observations?partial=true&bbox={}", format_box(30_000.0))),
+            ("list", format!("/v1/observations?bbox={}", format_box(0.0))),
+            ("list a day", format!("/v1/observations?bbox={}&datetime={since}/..", format_box(0.0))),
+            ("list quiet", format!("/v1/observations?bbox={}", format_box(30_000.0))),
             ("stac a day", format!("/stac/search?bbox={}&datetime={since}/..", format_box(0.0))),
             ("stac quiet", format!("/stac/search?bbox={}", format_box(30_000.0))),
         ];
@@ -200,15 +202,23 @@ pub async fn measure_valley(arguments: &Arguments, executable: &Path) -> Result<
         std::fs::write(filled_path, "")?;
     }
     drop(history);
+    // A station lists its archive only once it has compared with a peer.
+    let [satellite, station] = [Role::Satellite, Role::Station].map(|role| scenario.iter_role(role).next());
+    scenario.contacts.extend(
+        satellite
+            .zip(station)
+            .map(|(satellite, station)| ContactRow { end_s: 4.0, ..build_contact(satellite, station, 1_000_000) }),
+    );
     let options = ClusterOptions {
         state_location: StateLocation::Persistent(directory.clone()),
-        started_nodes: Some(vec![arguments.node.clone()]),
+        started_nodes: Some(vec![arguments.node.clone(), "satellite-0".into()]),
         configure_node: Arc::new(|config| (config.event_log, config.storage_bytes) = (None, 1 << 40)),
         ..ClusterOptions::new(executable)
     };
     let (started_at, cluster) = (Instant::now(), Cluster::start(scenario, options).await?);
     let bench = Bench { arguments, node: cluster.get_node(&arguments.node), client: build_http_client() };
     println!("started in {:.1?}", started_at.elapsed());
+    tokio::time::sleep(Duration::from_secs(5)).await;
     // The background work has pauses.
     for _ in 0..3 {
         crate::stations::wait_until_idle(bench.node).await?;

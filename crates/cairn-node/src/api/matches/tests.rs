@@ -1,6 +1,7 @@
 //! The ranking from runs, against the exhaustive one and against the definition of value.
 
 mod history;
+mod watches;
 
 use std::collections::{BTreeMap, HashMap};
 use std::f64::consts::TAU;
@@ -223,4 +224,22 @@ fn runs_give_the_exhaustive_answer_on_many_histories() {
     let seeds = std::env::var("CAIRN_SEEDS").unwrap_or("8..200".into());
     let (start, end) = seeds.split_once("..").unwrap();
     check_seeded_histories(start.parse().unwrap()..end.parse().unwrap());
+}
+
+#[test]
+fn a_limited_query_ranks_few_of_the_matches() {
+    let mut history = History::new(1);
+    history.add_payloads(30_000);
+    seal_all_runs(&mut RunSealer::new(history.store.clone(), RunLimits::default()));
+    let ground = Polygon::new(draw_ring(&mut history, [0.0; 2], 2500.0), Vec::new());
+    let area = QueryArea::from_geometry(&ground.into(), history.fleet.model.resolution);
+    let (query, excluded, meter) =
+        (Query { limit: Some(20), ..Query::default() }, AliasSet::new(), WorkMeter::default());
+    let ranked = rank_area(&create_input(&history, &area, &query, (&excluded, &meter))).ok().unwrap();
+    let match_count: usize = ranked.amounts.iter().map(|amounts| amounts.known.observation_count).sum();
+    assert!(
+        match_count > 25_000 && ranked.scan.rows.len() < match_count / 5,
+        "{} of {match_count}",
+        ranked.scan.rows.len()
+    );
 }
