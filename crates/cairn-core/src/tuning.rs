@@ -50,6 +50,8 @@ pub struct Tuning {
     pub header_area_count: usize,
     /// The largest share of a pass's uplink in which a robot relays other robots' headers.
     pub header_relay_share: f64,
+    /// The share of a station's uplink that headers from before the retention may take while payloads wait for it.
+    pub header_history_share: f64,
 
     /// The retired streams that a station loads at once to restore them to another.
     pub restoration_page_stream_count: u32,
@@ -77,6 +79,7 @@ impl Default for Tuning {
             header_radius_m: 5000.0,
             header_area_count: 4,
             header_relay_share: 0.008,
+            header_history_share: 0.1,
             restoration_page_stream_count: 4096,
         }
     }

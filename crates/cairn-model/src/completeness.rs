@@ -4,14 +4,14 @@
 //! in the same snapshot as the headers, and [`AreaMarks`] turns them into `complete_since` and
 //! `complete_through`.
 
-use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use crate::Timestamp;
 use crate::alias::EncodedAliasSet;
 use crate::fleet::{Fleet, NodeId};
-use crate::grid::{Resolution, Tile};
+use crate::gap::{Bounds, Gap, GapMatcher};
+use crate::grid::{Region, Resolution, Tile};
 use crate::ranking::Query;
 use crate::value::{KindId, KindSet};
 use crate::zone::{Zone, list_zones_of_tiles};
@@ -21,11 +21,13 @@ pub const UNLIMITED_SINCE: Timestamp = -62_135_596_800_000;
 /// Claims, marks and skipped aliases count only with this version. Those of release 0.3.0 and earlier have version 0, and
 /// may cover headers that were never stored or sent.
 pub const COMPLETENESS_VERSION: u32 = 1;
+/// The version of stored marks and claims that can have gaps. Release 0.4.0 would ignore those, so it drops this version.
+pub const STORED_MARKS_VERSION: u32 = 2;
 /// A statement that reaches back as far as a query is preferred to one that does not, if it is at most this many cycles
 /// older. Not every satellite carries the history of a robot's areas.
 const MAX_HISTORY_LAG_CYCLES: i64 = 1;
 
-/// The robot holds every header in `zones`, of the kinds in `kinds`, that `station` held at `through`.
+/// Apart from `gaps`, the robot holds every header in `zones`, of the kinds in `kinds`, that `station` held at `through`.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct CompletenessMark {
     #[prost(uint32, tag = "1")]
@@ -48,6 +50,9 @@ pub struct CompletenessMark {
     pub valid_from: Option<Timestamp>,
     #[prost(message, optional, tag = "8")]
     pub basis: Option<ClaimBasis>,
+    /// They apply in `history_tiles` too.
+    #[prost(message, repeated, tag = "9")]
+    pub gaps: Vec<Gap>,
 }
 
 /// Whose states a station had when it made a claim. Release 0.4.0 neither states nor repeats it.
@@ -87,7 +92,7 @@ pub struct KindSince {
 pub struct CompletenessMarks {
     #[prost(message, repeated, tag = "1")]
     pub marks: Vec<CompletenessMark>,
-    /// See [`COMPLETENESS_VERSION`].
+    /// See [`STORED_MARKS_VERSION`].
     #[prost(uint32, tag = "2")]
     pub version: u32,
     /// The retracted periods whose headers the marks leave out. See [`hash_retracted_periods`].
@@ -101,7 +106,13 @@ pub struct CompletenessMarks {
     pub manifest_number: u64,
 }
 
-/// The source, capture times and zones of some headers.
+impl CompletenessMarks {
+    pub fn has_valid_version(&self) -> bool {
+        (COMPLETENESS_VERSION..=STORED_MARKS_VERSION).contains(&self.version)
+    }
+}
+
+/// The source, capture times and ground of some headers.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct HeaderExtent {
     #[prost(uint32, tag = "1")]
@@ -112,6 +123,9 @@ pub struct HeaderExtent {
     pub latest_at: Timestamp,
     #[prost(fixed64, repeated, tag = "4")]
     pub zones: Vec<u64>,
+    /// See [`Gap::bounds`]. Release 0.4.0 leaves it out.
+    #[prost(message, optional, tag = "9")]
+    pub bounds: Option<Bounds>,
 }
 
 impl HeaderExtent {
@@ -119,9 +133,14 @@ impl HeaderExtent {
         NodeId(self.source as u16)
     }
 
-    /// Returns the earliest [`KindSince::since`] that excludes these headers.
-    pub fn get_since(&self) -> Timestamp {
-        self.latest_at.max(UNLIMITED_SINCE + 1)
+    /// Returns what answers lack without these headers.
+    pub fn to_gap(&self) -> Gap {
+        let zone_bounds = self.zones.iter().map(|zone| Zone(*zone).compute_bounds());
+        Gap::new(
+            self.bounds.unwrap_or_else(|| zone_bounds.fold(Bounds::EMPTY, Bounds::union)),
+            KindSet::ALL,
+            self.latest_at,
+        )
     }
 }
 
@@ -139,11 +158,10 @@ pub struct PendingHeaders {
     pub is_declined: bool,
 }
 
-/// Returns the `since` that excludes those of `gaps` that can have a header which touches `tiles`, if there are any.
-pub fn find_latest_gap(gaps: &[HeaderExtent], tiles: &[Tile], resolution: Resolution) -> Option<Timestamp> {
-    let zones = LazyCell::new(|| list_zones_of_tiles(tiles, resolution));
-    let is_near = |gap: &&HeaderExtent| gap.zones.iter().any(|zone| zones.binary_search(&Zone(*zone)).is_ok());
-    gaps.iter().filter(is_near).map(HeaderExtent::get_since).max()
+/// Returns the `since` that excludes those of `gaps` that can have a header which touches `region`, if there are any.
+pub fn find_latest_gap(gaps: &[HeaderExtent], region: &Region, resolution: Resolution) -> Option<Timestamp> {
+    // An extent counts for every kind.
+    GapMatcher::new(region, resolution).find_since(gaps.iter().map(HeaderExtent::to_gap), 0)
 }
 
 /// Returns a hash of the name of each kind of `fleet`, by index.
@@ -212,14 +230,16 @@ pub struct AreaMarks<'a> {
     fleet: &'a Fleet,
     /// Each with whether it covers the area's whole history.
     marks: Vec<(&'a CompletenessMark, bool)>,
+    gap_matcher: GapMatcher<'a>,
 }
 
 impl<'a> AreaMarks<'a> {
-    /// `tiles` are all the tiles that the area touches.
-    pub fn new(marks: &'a CompletenessMarks, tiles: &[Tile], fleet: &'a Fleet) -> Self {
-        let zones = list_zones_of_tiles(tiles, fleet.model.resolution);
+    /// Each observation of the area touches a cell of `region`.
+    pub fn new(marks: &'a CompletenessMarks, region: &'a Region, fleet: &'a Fleet) -> Self {
+        let tiles: Vec<Tile> = region.tiles.keys().copied().collect();
+        let zones = list_zones_of_tiles(&tiles, fleet.model.resolution);
         // The write that removes invalid marks may be outstanding, or may have failed.
-        let is_valid = marks.version == COMPLETENESS_VERSION
+        let is_valid = marks.has_valid_version()
             && marks.manifest_number <= fleet.manifest_number
             && !has_undone_retraction(&marks.retraction_hashes, &hash_retracted_periods(fleet))
             && find_renumbered_kinds(&marks.kind_hashes, &hash_kind_names(fleet)).0 == 0;
@@ -228,7 +248,8 @@ impl<'a> AreaMarks<'a> {
         };
         let has_history =
             |mark: &CompletenessMark| tiles.iter().all(|tile| mark.history_tiles.binary_search(&tile.0).is_ok());
-        Self { fleet, marks: marks.marks.iter().filter(covers_area).map(|mark| (mark, has_history(mark))).collect() }
+        let marks = marks.marks.iter().filter(covers_area).map(|mark| (mark, has_history(mark))).collect();
+        Self { fleet, marks, gap_matcher: GapMatcher::new(region, fleet.model.resolution) }
     }
 
     /// Returns whether there is a statement for each kind of `query`.
@@ -244,6 +265,8 @@ impl<'a> AreaMarks<'a> {
         let evaluate_mark = |(mark, has_history): &(&'a CompletenessMark, bool)| {
             let since = mark.kinds.iter().find(|entry| entry.kind == u32::from(kind.0))?.since;
             let since = if *has_history { UNLIMITED_SINCE } else { since };
+            let gap_since = self.gap_matcher.find_since(mark.gaps.iter().copied(), kind.0.into());
+            let since = gap_since.map_or(since, |gap_since| gap_since.max(since));
             let lacks_headers =
                 self.fleet.model.is_distinct(Some(kind)) && KindSet(mark.summary_kinds).contains(Some(kind));
             (!lacks_headers).then_some(Completeness {

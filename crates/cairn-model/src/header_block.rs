@@ -7,6 +7,7 @@ use crate::Timestamp;
 use crate::alias::{Alias, StreamId};
 use crate::envelope::Envelope;
 use crate::fleet::Fleet;
+use crate::gap::{Bounds, Gap};
 use crate::grid::{Coverage, Resolution};
 use crate::header_codec::{Summary, SummaryEncoder};
 use crate::header_message::{AliasWord, WORD_BITS};
@@ -50,6 +51,9 @@ pub struct HeaderEntry {
     pub zone: Zone,
     pub kind: KindId,
     pub captured_at: Timestamp,
+    /// See [`Bounds::from_footprint`].
+    pub bounds: Bounds,
+    pub is_correction: bool,
     /// The table has only a [`Summary`] of the observation.
     pub is_summary: bool,
     /// The size of the envelope or the summary.
@@ -69,6 +73,8 @@ impl HeaderEntry {
                 .find_kind(&metadata.kind)
                 .or((!metadata.supersedes.is_empty()).then_some(FALLBACK_KIND))?,
             captured_at: metadata.captured_at,
+            bounds: Bounds::from_footprint(metadata.position, metadata.radius_m(), resolution),
+            is_correction: !metadata.supersedes.is_empty(),
             is_summary: false,
             encoded_bytes: envelope.as_bytes().len() as u16,
         })
@@ -76,11 +82,14 @@ impl HeaderEntry {
 
     /// `touched_cells` is the result of [`Summary::compute_touched_cells`].
     pub fn from_summary(summary: &Summary, touched_cells: &Coverage, resolution: Resolution) -> Self {
+        let footprint = summary.get_footprint();
         Self {
             alias: summary.alias,
             zone: Zone::for_cells(touched_cells, resolution),
             kind: summary.kind,
             captured_at: summary.captured_at,
+            bounds: Bounds::from_footprint(footprint.position, footprint.radius_m, resolution),
+            is_correction: false,
             is_summary: true,
             encoded_bytes: SummaryEncoder::default().append_summary(summary) as u16,
         }
@@ -104,6 +113,10 @@ pub struct HeaderBlock {
     /// The range of the members' capture times.
     pub earliest_at: Timestamp,
     pub latest_at: Timestamp,
+    /// Contains each [`HeaderEntry::bounds`]. It is the world in a block that release 0.4.0 has stored.
+    pub bounds: Bounds,
+    /// The corrections. In a block that release 0.4.0 has stored, all bits are set.
+    pub correction_bits: u64,
     /// The sum of [`HeaderEntry::encoded_bytes`].
     pub encoded_bytes: u32,
 }
@@ -116,6 +129,8 @@ impl Default for HeaderBlock {
             zone_bits: SmallVec::new(),
             earliest_at: Timestamp::MAX,
             latest_at: Timestamp::MIN,
+            bounds: Bounds::EMPTY,
+            correction_bits: 0,
             encoded_bytes: 0,
         }
     }
@@ -136,8 +151,42 @@ impl HeaderBlock {
         self.add_to_zone(bit, entry.zone);
         self.earliest_at = self.earliest_at.min(entry.captured_at);
         self.latest_at = self.latest_at.max(entry.captured_at);
+        self.bounds = self.bounds.union(entry.bounds);
+        self.correction_bits |= if entry.is_correction { bit } else { 0 };
         self.encoded_bytes += u32::from(entry.encoded_bytes);
         true
+    }
+
+    /// Removes the headers `bits`, whose envelopes take `encoded_bytes`. The times and the bounds stay.
+    pub fn remove_headers(&mut self, bits: u64, encoded_bytes: u32) {
+        self.kind_bits.iter_mut().for_each(|kind_bits| *kind_bits &= !bits);
+        self.zone_bits.iter_mut().for_each(|(_, zone_bits)| *zone_bits &= !bits);
+        self.encoded_bytes = self.encoded_bytes.saturating_sub(encoded_bytes);
+    }
+
+    fn select_corrections(&self, bits: u64, resolution: Resolution) -> u64 {
+        match bits & self.correction_bits {
+            0 => 0,
+            candidate_bits => candidate_bits & self.select_possible_corrections(resolution),
+        }
+    }
+
+    /// Returns the ground whose answers depend on the members `bits`. For a correction, that is all that has one of its zones.
+    pub fn compute_bounds(&self, bits: u64, resolution: Resolution) -> Bounds {
+        let (bounds, zoned_bits) = match self.select_corrections(bits, resolution) {
+            _ if self.bounds == Bounds::WORLD => (Bounds::EMPTY, bits),
+            0 => return self.bounds,
+            correction_bits => (self.bounds, correction_bits),
+        };
+        let zones = self.zone_bits.iter().filter(|(_, zone_bits)| zone_bits & zoned_bits != 0);
+        zones.map(|(zone, _)| zone.compute_bounds()).fold(bounds, Bounds::union)
+    }
+
+    /// Returns what answers lack without the members `bits`. A correction can mark an observation of any kind.
+    pub fn compute_gap(&self, bits: u64, resolution: Resolution) -> Gap {
+        let kinds =
+            if self.select_corrections(bits, resolution) == 0 { self.collect_kinds(bits) } else { KindSet::ALL };
+        Gap::new(self.compute_bounds(bits, resolution), kinds, self.latest_at)
     }
 
     /// Lists the members in `bits` in `zone` too. Returns whether any was not yet listed there.

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use crate::Timestamp;
 use crate::alias::{Alias, EncodedAliasSet, StreamId};
 use crate::completeness::{ClaimBasis, KindSince};
+use crate::gap::{Bounds, Gap};
 use crate::message::Message;
 
 /// The sequence numbers in one [`AliasWord`].
@@ -108,10 +109,16 @@ pub struct HeaderRequest {
     /// From a station: pending headers that it knows of and lacks. It needs them at any age.
     #[prost(message, optional, tag = "23")]
     pub missing_aliases: Option<EncodedAliasSet>,
+    /// The requester reads [`HeaderClaim::gaps`] and [`HeaderClaim::conditional_history`]. Release 0.4.0 leaves it out.
+    #[prost(bool, tag = "15")]
+    pub reads_gaps: bool,
+    /// From a robot: the ground that it is on or enters next. Its history goes first, and has its own limits.
+    #[prost(message, repeated, tag = "14")]
+    pub next_ground: Vec<Bounds>,
 }
 
 /// The requester's table is full, and has no space for the blocks of `source` whose latest capture is at or before these
-/// times: outside the declared zones, and inside them.
+/// times: outside the declared zones, inside them, and there on [`HeaderRequest::next_ground`].
 #[derive(Clone, Copy, PartialEq, prost::Message)]
 pub struct SourceLimit {
     #[prost(uint32, tag = "1")]
@@ -120,6 +127,8 @@ pub struct SourceLimit {
     pub speculative_until: Option<Timestamp>,
     #[prost(int64, optional, tag = "3")]
     pub declared_until: Option<Timestamp>,
+    #[prost(int64, optional, tag = "4")]
+    pub next_until: Option<Timestamp>,
 }
 
 /// Ascending zones or tiles, at about one byte each where they are adjacent.
@@ -187,6 +196,12 @@ pub struct HeaderBatch {
     /// The zone of each entry of `skipped`.
     #[prost(fixed64, repeated, tag = "11")]
     pub skipped_zones: Vec<u64>,
+    /// As `skipped`, for aliases that are older than `max_history_s`, and so are not needed in any zone.
+    #[prost(message, repeated, tag = "12")]
+    pub obsolete: Vec<AliasWord>,
+    /// By kind: the latest capture time among `obsolete`.
+    #[prost(message, repeated, tag = "13")]
+    pub obsolete_until: Vec<KindSince>,
 }
 
 /// With the first `batch_count` batches, the requester has every requested header that `station` held at `through`.
@@ -225,6 +240,28 @@ pub struct HeaderClaim {
     pub version: u32,
     #[prost(message, optional, tag = "13")]
     pub basis: Option<ClaimBasis>,
+    /// What the claim does not cover, whatever `kinds` and the history say. Only with [`HeaderRequest::reads_gaps`].
+    #[prost(message, repeated, tag = "14")]
+    pub gaps: Vec<Gap>,
+    #[prost(message, repeated, tag = "15")]
+    pub conditional_history: Vec<ConditionalHistory>,
+}
+
+/// More [`HeaderClaim::history_tiles`], for `robot` alone, if it still has what one of its demands has listed.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct ConditionalHistory {
+    #[prost(uint32, tag = "1")]
+    pub robot: u32,
+    /// The [`hash_history_holdings`] of that demand.
+    #[prost(fixed64, tag = "2")]
+    pub holdings_hash: u64,
+    #[prost(message, optional, tag = "3")]
+    pub tiles: Option<GridIndexList>,
+}
+
+/// Identifies a value of [`crate::record_body::Demand::history_holdings`].
+pub fn hash_history_holdings(holdings: &[u8]) -> u64 {
+    u64::from_be_bytes(*blake3::hash(holdings).as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
 /// A set of aliases among 64 consecutive ones: bit `i` of `bits` stands for sequence `64 * index + i`.

@@ -10,21 +10,24 @@ use bytes::Bytes;
 
 use crate::Timestamp;
 use crate::alias::AliasSet;
-use crate::completeness::CompletenessMarks;
+use crate::completeness::{CompletenessMarks, KindSince};
 use crate::fleet::{NodeId, Role};
+use crate::gap::Gap;
 use crate::grid::Tile;
 use crate::header_block::{BlockKey, HeaderBlock};
 use crate::header_message::AliasWord;
+use crate::item::Item;
 use crate::storage::get_capacity_bytes;
+use crate::value::KindId;
 
-/// The most headers, and the most summaries, that one [`HeaderWrite::CopyTiles`] copies.
-pub const MAX_TILE_COPY_COUNT: usize = 250_000;
+/// The most headers, and the most summaries, that one [`HeaderWrite::CopyTiles`] adds. The store commits nothing else meanwhile.
+pub const MAX_TILE_COPY_COUNT: usize = 100_000;
 /// Bounds the memory of the state machine's index of headers, at about 4 bytes per header.
-const MAX_CARRIER_HEADER_BYTES: u64 = 16 << 30;
+const MAX_HEADER_BYTES: u64 = 16 << 30;
 /// Headers leave at least this much of the spare capacity to the next payloads.
 const PAYLOAD_MARGIN_BYTES: u64 = 16 << 20;
-/// Holds about 220,000 headers, and as many summaries.
-const ROBOT_HEADER_BYTES: u64 = 160_000_000;
+/// A small store gives a tenth of its size to headers, up to this, which holds about 220,000 and as many summaries.
+const SMALL_STORE_HEADER_BYTES: u64 = 160_000_000;
 
 /// How much of a node's `storage_bytes` its headers may take.
 #[derive(Clone, Copy, Debug)]
@@ -37,11 +40,11 @@ pub struct HeaderQuota {
 impl HeaderQuota {
     pub fn new(role: Role, storage_bytes: u64) -> Self {
         let reserved_bytes = (storage_bytes - get_capacity_bytes(storage_bytes)) / 4;
-        let carrier_bytes =
-            if role == Role::Robot { 0 } else { (storage_bytes / 100 * 3).min(MAX_CARRIER_HEADER_BYTES) };
+        // A robot's software may query all of its table at once.
+        let share_bytes = (storage_bytes / 100 * if role == Role::Robot { 1 } else { 3 }).min(MAX_HEADER_BYTES);
         Self {
             reserved_bytes,
-            max_bytes: (storage_bytes / 10).min(ROBOT_HEADER_BYTES).max(carrier_bytes).max(reserved_bytes),
+            max_bytes: (storage_bytes / 10).min(SMALL_STORE_HEADER_BYTES).max(share_bytes).max(reserved_bytes),
         }
     }
 
@@ -65,15 +68,17 @@ pub enum HeaderWrite {
     /// else its summary. Those captured before `min_captured_at` are omitted. The node signs its own headers as groups,
     /// if the fleet reads them.
     CopyPayloads { aliases: AliasSet, min_captured_at: Timestamp },
-    /// The same for all whole payloads that touch `tiles`. Beyond [`MAX_TILE_COPY_COUNT`], the oldest of the sources
-    /// that have most are omitted.
-    CopyTiles { tiles: Vec<Tile> },
+    /// The same for the whole payloads that touch `tiles`. Those captured at or before their kind's entry in
+    /// `obsolete_until` are left out, unless they are corrections. Beyond [`MAX_TILE_COPY_COUNT`] that the table lacks,
+    /// the oldest of the sources that have most are left for another copy.
+    CopyTiles { tiles: Vec<Tile>, obsolete_until: Vec<Timestamp> },
     /// Changes nothing, and lists at least the whole payloads that were captured from `min_captured_at` on.
     ListPayloads { min_captured_at: Timestamp },
     /// Changes nothing, and lists the whole payloads among `aliases`.
     ListHeld { aliases: AliasSet },
-    /// Deletes whole blocks, and replaces the marks and the opaque state.
-    Update { deletions: Vec<BlockKey>, marks: CompletenessMarks, state: Bytes },
+    /// Deletes whole blocks and the single headers in `pruned`, and replaces the marks and the opaque state. With a header,
+    /// `pruned` has all others of its block, kind and zone.
+    Update { deletions: Vec<BlockKey>, pruned: Vec<AliasWord>, marks: CompletenessMarks, state: Bytes },
 }
 
 /// The result of a successful [`HeaderWrite`].
@@ -85,7 +90,7 @@ pub struct WrittenHeaders {
     pub headers: Vec<AliasWord>,
     /// After `Receive`: whether some of the content was invalid.
     pub has_rejections: bool,
-    /// After a copy: the kinds of the omitted payloads, as a [`crate::value::KindSet`].
+    /// After `CopyPayloads`: the kinds of the omitted payloads, as a [`crate::value::KindSet`].
     pub omitted_kinds: u64,
     /// After `CopyPayloads` or `ListPayloads`: no omitted payload was captured later. `None` if there is none.
     pub omitted_until: Option<Timestamp>,
@@ -93,6 +98,25 @@ pub struct WrittenHeaders {
     pub unread: AliasSet,
     /// The result of `ListPayloads` or `ListHeld`.
     pub listed: AliasSet,
+    /// After `CopyTiles`: the payloads that were left out for their age, and by kind their latest capture time.
+    pub obsolete: AliasSet,
+    pub obsolete_until: Vec<KindSince>,
+    /// After `CopyTiles`: covers what is left for another copy.
+    pub uncopied: Vec<Gap>,
+}
+
+impl WrittenHeaders {
+    /// Returns whether [`HeaderWrite::CopyTiles`] leaves `item` out for its age, and if so lists it.
+    pub fn add_if_obsolete(&mut self, item: &Item, obsolete_until: &[Timestamp]) -> bool {
+        let is_old = |kind: &KindId| Some(&item.captured_at) <= obsolete_until.get(usize::from(kind.0));
+        let Some(kind) = item.kind.filter(|kind| !item.is_correction && is_old(kind)) else { return false };
+        self.obsolete.insert(item.alias);
+        match self.obsolete_until.iter_mut().find(|entry| entry.kind == u32::from(kind.0)) {
+            Some(entry) => entry.since = entry.since.max(item.captured_at),
+            None => self.obsolete_until.push(KindSince { kind: kind.0.into(), since: item.captured_at }),
+        }
+        true
+    }
 }
 
 /// What the table holds at a start.

@@ -12,6 +12,7 @@ pub mod fix;
 pub mod fleet;
 pub mod footprint;
 pub mod frame;
+pub mod gap;
 pub mod geometry;
 pub mod grid;
 pub mod header_block;

@@ -92,9 +92,12 @@ pub struct Demand {
     /// A [`PayloadRequest`], decoded only when a plan needs it.
     #[prost(bytes = "bytes", tag = "7")]
     pub payload_request: Bytes,
-    /// The declared tiles for which the robot has not yet received the headers of every age.
+    /// The tiles for which the robot needs the headers of every age, most urgent first.
     #[prost(fixed64, repeated, tag = "8")]
     pub history_tiles: Vec<u64>,
+    /// An [`EncodedAliasSet`]: old headers around `history_tiles` that the robot has or does not need.
+    #[prost(bytes = "bytes", tag = "24")]
+    pub history_holdings: Bytes,
     /// The same for deliveries that only predicted targets ask for.
     #[prost(float, tag = "12")]
     pub min_predicted_score: f32,

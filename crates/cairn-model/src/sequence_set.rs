@@ -184,6 +184,11 @@ impl SequenceSet {
         runs
     }
 
+    /// Returns the indexes and the bits of each run of equal words that have members, in order.
+    pub fn iter_word_runs(&self) -> impl Iterator<Item = (Range<u32>, u64)> {
+        self.0.iter().map(|span| (span.start..span.end, span.bits))
+    }
+
     /// Returns the index and the bits of each word that has members, in order.
     pub fn iter_words(&self) -> impl Iterator<Item = (u32, u64)> + Clone + '_ {
         self.0.iter().flat_map(|span| (span.start..span.end).map(|word_index| (word_index, span.bits)))

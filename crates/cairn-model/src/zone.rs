@@ -21,6 +21,7 @@ use h3o::{CellIndex, LatLng};
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
+use crate::gap::Bounds;
 use crate::grid::{Coverage, EARTH_RADIUS_M, Position, Resolution, Tile, get_max_radius_m};
 
 const MAX_FINE_RESOLUTION: u8 = 6;
@@ -37,6 +38,9 @@ const RING_SPACING_IN_EDGES: f64 = 1.5;
 
 /// The tiles within this many average edges of a position are in its zone or a neighbour, also where zones are smallest.
 const NEIGHBOUR_REACH_IN_EDGES: f64 = 0.4;
+
+/// No tile that has a zone among its own reaches farther from that zone's centre than this many average edges.
+const MAX_REACH_IN_EDGES: f64 = 3.5;
 
 /// An H3 cell index, or [`Self::GLOBAL`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -86,6 +90,17 @@ impl Zone {
     pub fn contains(self, other: Self) -> bool {
         let find_parent = || CellIndex::try_from(other.0).ok()?.parent(CellIndex::try_from(self.0).ok()?.resolution());
         self == Self::GLOBAL || find_parent().is_some_and(|parent| u64::from(parent) == self.0)
+    }
+
+    /// Returns a box that contains each tile for which [`list_zones_of_tiles`] lists this zone.
+    pub fn compute_bounds(self) -> Bounds {
+        CellIndex::try_from(self.0).map_or(Bounds::WORLD, |cell| {
+            let centre = LatLng::from(cell);
+            Bounds::from_disc(
+                (centre.lng(), centre.lat()).into(),
+                MAX_REACH_IN_EDGES * cell.resolution().edge_length_m(),
+            )
+        })
     }
 
     /// Returns the fine zone that contains `tile`, or `None` for an invalid tile.

@@ -9,6 +9,7 @@ use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::completeness::CompletenessMarks;
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::{Fleet, NodeId, Retractions};
+use cairn_model::gap::{Bounds, Gap, insert_gap};
 use cairn_model::grid::{CellMask, Region, Tile};
 use cairn_model::header_block::{BlockKey, FALLBACK_KIND, HeaderEntry};
 use cairn_model::header_codec::{CompactBatch, GROUPED_HEADER_FORMAT, Group, Summary};
@@ -17,6 +18,7 @@ use cairn_model::header_storage::{HeaderWrite, MAX_TILE_COPY_COUNT, WrittenHeade
 use cairn_model::item::Item;
 use cairn_model::observation::ObservationId;
 use cairn_model::record::Signer;
+use cairn_model::value::KindSet;
 use prost::Message as _;
 
 use crate::change::Change;
@@ -188,8 +190,8 @@ impl Store {
                 let unread: AliasSet = unread.map(|(alias, _)| alias).collect();
                 insertion.result.unread = self.load_items(&unread)?.iter().map(|item| item.alias).collect();
             }
-            HeaderWrite::CopyTiles { tiles } => {
-                let aliases = self.collect_history(&tiles, &fleet, &mut insertion.result)?;
+            HeaderWrite::CopyTiles { tiles, obsolete_until } => {
+                let aliases = self.collect_history(&tiles, &obsolete_until, &fleet, &mut insertion.result)?;
                 insertion.copy_payloads(&self.read_envelopes(aliases.iter())?, Timestamp::MIN, node);
             }
             HeaderWrite::ListPayloads { min_captured_at } => {
@@ -199,48 +201,74 @@ impl Store {
                 })?;
             }
             HeaderWrite::ListHeld { aliases } => insertion.result.listed = self.filter_held(&aliases)?,
-            HeaderWrite::Update { deletions, marks, state } => {
-                return Ok((HeaderChange::Update { deletions, marks, state }, WrittenHeaders::default()));
+            HeaderWrite::Update { deletions, pruned, marks, state } => {
+                return Ok((HeaderChange::Update { deletions, pruned, marks, state }, WrittenHeaders::default()));
             }
         }
         Ok(insertion.into_change())
     }
 
-    /// Returns the whole payloads in `tiles` that lie in no retracted period, and the corrections of those and of the
-    /// table's headers there, unless the table has them already.
-    fn collect_history(&self, tiles: &[Tile], fleet: &Fleet, result: &mut WrittenHeaders) -> Result<AliasSet> {
+    /// Returns the whole payloads in `tiles` that are neither obsolete nor in a retracted period, and the corrections of
+    /// those and of the table's headers there, unless the table has them already.
+    fn collect_history(
+        &self,
+        tiles: &[Tile],
+        obsolete_until: &[Timestamp],
+        fleet: &Fleet,
+        result: &mut WrittenHeaders,
+    ) -> Result<AliasSet> {
         let region = Region { tiles: tiles.iter().map(|tile| (*tile, CellMask::FULL)).collect() };
         let is_retracted = |item: &Item| {
             let mut periods = fleet.retractions.periods.iter();
             periods.any(|(source, period)| *source == item.alias.stream.source() && period.contains(&item.captured_at))
         };
-        let items = self.find_items(&region, |item| !is_retracted(item))?.into_iter();
-        let (mut headers, mut summaries) =
-            items.partition(|item| item.is_correction || fleet.model.is_distinct(item.kind));
-        split_excess(&mut headers)
-            .iter()
-            .filter_map(|item| item.kind)
-            .for_each(|kind| result.omitted_kinds |= 1 << kind.0);
-        // This many newer summaries leave the rest no value.
-        split_excess(&mut summaries);
-        let mut aliases: AliasSet = headers.iter().chain(&summaries).map(|item| item.alias).collect();
+        let mut items = self.find_items(&region, |item| {
+            (item.kind.is_some() || item.is_correction)
+                && !is_retracted(item)
+                && !result.add_if_obsolete(item, obsolete_until)
+        })?;
         // A header whose payload has not arrived stays in the table for longer than its archived correction.
         let mut id_prefixes = self.list_header_prefixes(&region)?;
-        id_prefixes.extend(headers.iter().chain(&summaries).map(|item| item.id_prefix));
+        id_prefixes.extend(items.iter().map(|item| item.id_prefix));
+        let lacking = self.filter_lacking(items.iter().map(|item| item.alias).collect(), fleet)?;
+        items.retain(|item| lacking.contains(item.alias));
+        let (mut headers, mut summaries) =
+            items.into_iter().partition(|item| item.is_correction || fleet.model.is_distinct(item.kind));
+        let mut uncopied = BTreeMap::new();
+        for item in split_excess(&mut headers).into_iter().chain(split_excess(&mut summaries)) {
+            for (tile, _) in item.cells.iter_tiles() {
+                let latest_at =
+                    uncopied.entry((tile, item.kind.filter(|_| !item.is_correction))).or_insert(Timestamp::MIN);
+                *latest_at = item.captured_at.max(*latest_at);
+            }
+        }
+        for ((tile, kind), latest_at) in uncopied {
+            let kinds = kind.map_or(KindSet::ALL, |kind| KindSet::from_iter([kind]));
+            insert_gap(
+                &mut result.uncopied,
+                Gap::new(Bounds::from_tile(tile, fleet.model.resolution), kinds, latest_at),
+            );
+        }
+        let mut aliases: AliasSet = headers.iter().chain(&summaries).map(|item| item.alias).collect();
         // The undoing of an id's retraction repeats no copy, so retracted corrections are copied too.
         let no_retractions = Retractions::default();
         let corrections = self.read_index(|connection| find_corrections(connection, id_prefixes, &no_retractions))?;
         for successor in corrections.iter().filter_map(|correction| correction.successor) {
             aliases.insert_all(&self.find_aliases(successor)?);
         }
-        let mut keys: Vec<_> = aliases.iter().map(BlockKey::from_alias).collect();
-        keys.dedup();
-        for key in keys {
-            let block = self.read_index(|connection| find_block(connection, key))?.unwrap_or_default();
-            let stored = key.to_word(block.get_sufficient_bits(fleet.model.get_distinct_kinds()));
-            stored.iter().for_each(|alias| _ = aliases.remove(alias));
+        self.filter_lacking(aliases, fleet)
+    }
+
+    /// Returns those of `aliases` for which the table has no header, and no summary where that is sufficient.
+    fn filter_lacking(&self, aliases: AliasSet, fleet: &Fleet) -> Result<AliasSet> {
+        let (mut lacking, distinct_kinds) = (AliasSet::new(), fleet.model.get_distinct_kinds());
+        for (stream, sequences) in aliases.iter_streams() {
+            for (index, bits) in sequences.iter_words() {
+                let block = self.read_index(|connection| find_block(connection, BlockKey { stream, index }))?;
+                lacking.set_word(stream, index, bits & !block.unwrap_or_default().get_sufficient_bits(distinct_kinds));
+            }
         }
-        Ok(aliases)
+        Ok(lacking)
     }
 
     /// Passes each summary that touches a cell of `region` to `visit`, and some others that have outlines.

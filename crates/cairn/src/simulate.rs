@@ -43,6 +43,9 @@ pub struct Arguments {
     /// Keep an intent at each entry until the next pass has ended, and add the accuracy of its progress to report.json
     #[arg(long)]
     wait_at_entries: bool,
+    /// Repeat the captures for this many days before the start, as headers in the stations' archives [default: history_s of scenario.toml]
+    #[arg(long, value_name = "DAYS")]
+    history_days: Option<u16>,
     /// Add each role's real processing time to report.json
     #[arg(long)]
     timing: bool,
@@ -74,7 +77,10 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     rayon::ThreadPoolBuilder::new()
         .num_threads(arguments.threads.map_or(default_thread_count, usize::from))
         .build_global()?;
-    let scenario = Scenario::load(&arguments.scenario)?;
+    let mut scenario = Scenario::load(&arguments.scenario)?;
+    if let Some(day_count) = arguments.history_days {
+        scenario.settings.history_s = f64::from(day_count) * 86_400.0;
+    }
 
     let progress = create_progress_bar(&scenario, arguments.policy)?;
     let report_progress = |done_s| progress.set_position(done_s as u64);

@@ -170,7 +170,9 @@ class KindCoverage(BaseModel):
     complete_delay_s: float | None = None
     """Its states of the other stations may be this much older than `complete_through`. 0 over terrestrial links."""
     lacks_history: bool = True
-    """The kind is distinct, and `complete_since` does not reach back as far as the query does."""
+    """The kind is distinct, and `complete_since` reaches back neither as far as the query does nor `max_history_s`."""
+    max_history_s: float | None = None
+    """The operator has declared older observations obsolete, so they may be absent. None if it is unlimited."""
     known: KnownAmount = KnownAmount()
 
 
@@ -421,6 +423,7 @@ class Kind(BaseModel):
     half_life_s: float
     distinct: bool = False
     max_age_s: float | None = None
+    max_history_s: float | None = None
 
 
 class HealthDetails(BaseModel):

@@ -241,10 +241,13 @@ pub struct KindCoverage {
     /// Its states of the other stations may be this much older than `complete_through`. It is 0 over terrestrial links.
     #[serde(default)]
     pub complete_delay_s: Option<f64>,
-    /// The kind is distinct, and older observations may be absent: `complete_since` is null, or does not reach back as
-    /// far as the query does.
+    /// The kind is distinct, and older observations may be absent: `complete_since` is null, or reaches back neither
+    /// as far as the query does nor `max_history_s`.
     #[serde(default)]
     pub lacks_history: bool,
+    /// The operator has declared older observations of this kind obsolete, so they may be absent. Null if it is unlimited.
+    #[serde(default)]
+    pub max_history_s: Option<f64>,
     #[serde(default)]
     pub known: KnownAmount,
 }

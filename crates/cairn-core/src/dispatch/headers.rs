@@ -7,7 +7,7 @@ use cairn_model::header_storage::WrittenHeaders;
 use crate::contacts::list_served_robots;
 use crate::context::Context;
 use crate::driver::Action;
-use crate::headers::{PayloadSource, merge_history_tiles};
+use crate::headers::{DemandedHistory, PayloadSource};
 use crate::inventory::StoredRange;
 use crate::planner::score::is_hazard;
 use crate::planner::strategy::get_strategy;
@@ -82,9 +82,11 @@ pub fn handle_tick(services: &mut Services, role: &mut dyn RoleHandler) {
     let Services { context, inventory, records, headers, .. } = services;
     headers.handle_tick(inventory.held(), context.now);
     for peer in headers.poll_history_peers(context.now) {
-        let demands = list_served_robots(context, peer).into_iter().filter_map(|robot| records.get_demand(robot));
-        let tiles = merge_history_tiles(&Vec::from_iter(demands.map(|demand| &demand.history_tiles[..])));
-        headers.set_history_tiles(peer, tiles);
+        let demanded = list_served_robots(context, peer).into_iter().filter_map(|robot| {
+            let demand = records.get_demand(robot)?;
+            Some(DemandedHistory { robot, tiles: &demand.history_tiles, holdings: &demand.history_holdings })
+        });
+        headers.set_demanded_history(peer, &Vec::from_iter(demanded));
     }
 }
 
@@ -98,6 +100,10 @@ pub fn poll_actions(services: &mut Services, suspends_claims: bool, actions: &mu
     while let Some(peer) = headers.pop_due_peer() {
         if context.role == Role::Station {
             headers.set_claim_withheld(peer, links[peer].exchange().blocks_claims());
+            let link = &links[peer];
+            let is_contended = link.peer_role() == Role::Satellite && !link.scheduler().is_idle();
+            let history_rate = link.budget().get_rate() * context.tuning().header_history_share;
+            headers.set_history_rate(peer, is_contended.then_some(history_rate));
         }
         while let Some(max_bytes) = links[peer].scheduler().get_header_limit_bytes()
             && let Some((action, size_bytes)) = headers.poll_message(peer, max_bytes, context.now)

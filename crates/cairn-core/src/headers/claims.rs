@@ -1,7 +1,7 @@
 //! What a node can truthfully say about the completeness of its headers.
 //!
 //! **A node claims only what its records show: each observation that the station held at `through` is stored by the
-//! receiver, or is excluded by `since`.** Each hop keeps the record for its own part of that:
+//! receiver, or is excluded by `since` or a gap.** Each hop keeps the record for its own part of that:
 //!
 //! | Part | Record | Kept by |
 //! | --- | --- | --- |
@@ -13,17 +13,18 @@
 //! | The receiver has stored it | Each batch is counted once it is written whole. | `receiver.rs` |
 //!
 //! A satellite then repeats the claim. A robot turns it into [`CompletenessMark`]s, and repeats it to other robots.
-//! Whenever a node deletes or omits a header, `since` rises to its capture time. When the terms of a claim change, by
-//! an undone retraction or a step back of the clock, the node withdraws it.
+//! Whenever a node omits a header for its age, `since` rises to its capture time. One that it deletes for lack of space,
+//! or has yet to send, is a [`Gap`], which does the same for its ground alone. When the terms of a claim change, by an
+//! undone retraction or a step back of the clock, the node withdraws it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_model::Timestamp;
 use cairn_model::completeness::{
     COMPLETENESS_VERSION, ClaimBasis, ClaimBounds, CompletenessMark, HeaderExtent, KindSince, UNLIMITED_SINCE,
-    find_latest_gap,
 };
 use cairn_model::fleet::{NodeId, Role};
+use cairn_model::gap::{Gap, has_gap_in_tile, insert_gap};
 use cairn_model::grid::{Resolution, Tile};
 use cairn_model::header_block::HeaderBlock;
 use cairn_model::header_message::{GridIndexList, HeaderClaim};
@@ -90,6 +91,12 @@ impl Omissions {
         self.0.iter().filter(|(kind, _)| kinds.contains_index(**kind as usize)).map(|(_, time)| *time).max()
     }
 
+    /// Returns the kinds that have an omission, and the earliest of those.
+    pub fn find_common(&self) -> (KindSet, Timestamp) {
+        let kinds = self.0.keys().fold(0, |kinds, kind| kinds | 1 << kind);
+        (KindSet(kinds), self.0.values().copied().min().unwrap_or(Timestamp::MIN))
+    }
+
     pub fn insert_all(&mut self, other: &Self) {
         other.0.iter().for_each(|(kind, latest_at)| self.record_omission(KindSet(1 << kind), *latest_at));
     }
@@ -109,6 +116,33 @@ impl Omissions {
     }
 }
 
+/// Raises `kinds` to exclude `gaps` on any ground.
+pub fn exclude_gaps(kinds: &mut [KindSince], gaps: &[Gap]) {
+    for entry in kinds {
+        let own_gaps = gaps.iter().filter(|gap| KindSet(gap.kinds).contains_index(entry.kind as usize));
+        entry.since = own_gaps.map(|gap| gap.since).fold(entry.since, Timestamp::max);
+    }
+}
+
+/// Makes `claim` true for a peer that reads neither gaps nor conditions.
+pub fn remove_gaps(claim: &mut HeaderClaim, resolution: Resolution) {
+    let gaps = std::mem::take(&mut claim.gaps);
+    exclude_gaps(&mut claim.kinds, &gaps);
+    exclude_gaps(&mut claim.declared_kinds, &gaps);
+    let tiles = claim.history_tiles.iter().flat_map(GridIndexList::iter);
+    claim.history_tiles = GridIndexList::new(tiles.filter(|tile| !has_gap_in_tile(&gaps, Tile(*tile), resolution)));
+    claim.conditional_history.clear();
+}
+
+fn remove_history(claim: &mut HeaderClaim) {
+    (claim.history_tiles, claim.conditional_history) = Default::default();
+}
+
+/// Returns whether the statements `kinds` exclude the headers of `gap`, apart from any history.
+fn excludes_gap(kinds: &[KindSince], gap: &Gap) -> bool {
+    kinds.iter().all(|entry| entry.since >= gap.since || !KindSet(gap.kinds).contains_index(entry.kind as usize))
+}
+
 /// Removes from `claim` the kinds that it covers only by `summary_kinds`, and of which the peer needs headers.
 pub fn remove_summary_kinds(mut claim: HeaderClaim, summary_kinds: KindSet, peer_kinds: KindSet) -> HeaderClaim {
     let removed = KindSet(summary_kinds.0 & peer_kinds.0);
@@ -123,7 +157,9 @@ pub fn reconcile_clocks(mut claim: HeaderClaim, now: Timestamp) -> Option<Header
     let offset_ms = claim.sent_at.checked_sub(now)?;
     let through = claim.through.checked_sub(offset_ms.max(0))?.min(now);
     let earliest_through = through.checked_add(offset_ms.min(0))?;
-    claim.history_tiles.take_if(|_| earliest_through < claim.history_valid_from);
+    if earliest_through < claim.history_valid_from {
+        remove_history(&mut claim);
+    }
     (earliest_through >= claim.valid_from).then_some(HeaderClaim { through, ..claim })
 }
 
@@ -147,14 +183,6 @@ pub fn should_replace_claim(
         || own.through > now
 }
 
-fn iter_gap_tiles<'a>(
-    tiles: impl Iterator<Item = &'a Tile>,
-    gaps: &[HeaderExtent],
-    resolution: Resolution,
-) -> impl Iterator<Item = Tile> {
-    tiles.copied().filter(move |tile| find_latest_gap(gaps, &[*tile], resolution).is_some())
-}
-
 /// The source of a station's claims.
 pub struct StationClaims {
     station: NodeId,
@@ -166,31 +194,34 @@ pub struct StationClaims {
     written_at: Option<Timestamp>,
     /// The table has the header of every held payload that was captured later.
     omissions: Omissions,
+    /// The same, apart from `table_gaps`.
+    unlocated_omissions: Omissions,
+    /// The archived headers that a full table has deleted or left uncopied, since [`Self::clear_history`].
+    table_gaps: Vec<Gap>,
     /// Each omission voids the copies of tiles that are in progress.
     omission_count: u64,
-    /// The table has the header of every held payload that touches these tiles.
+    /// The table has the header of every held payload that touches these tiles, apart from gaps and obsolete ones.
     history_tiles: BTreeSet<Tile>,
-    /// Those of `history_tiles` that a [gap](super::pending) can touch.
-    gap_tiles: BTreeSet<Tile>,
-    /// The latest capture in any gap.
-    gaps_until: Option<Timestamp>,
-    /// No header has been deleted since this time, if there are `history_tiles`.
+    /// See [`super::pending`].
+    pending_gaps: Vec<Gap>,
+    /// No header outside `table_gaps` has been deleted since this time, if there are `history_tiles`.
     history_valid_from: Timestamp,
 }
 
 impl StationClaims {
     pub fn new(station: NodeId, omissions: Omissions) -> Self {
-        let (valid_from, written_at, history_tiles, gap_tiles, gaps_until) = Default::default();
+        let (valid_from, written_at, history_tiles, table_gaps, pending_gaps) = Default::default();
         Self {
             station,
             valid_from,
             bounds: None,
             written_at,
+            unlocated_omissions: omissions.clone(),
             omissions,
+            table_gaps,
             omission_count: 0,
             history_tiles,
-            gap_tiles,
-            gaps_until,
+            pending_gaps,
             history_valid_from: 0,
         }
     }
@@ -236,6 +267,17 @@ impl StationClaims {
     /// As [`Self::record_omission`], for a header that touches no tile whose history has been copied.
     pub fn record_distant_omission(&mut self, kinds: KindSet, captured_at: Timestamp) {
         self.omissions.record_omission(kinds, captured_at);
+        self.unlocated_omissions.record_omission(kinds, captured_at);
+    }
+
+    /// As [`Self::record_omission`], but the claims for other ground stay as they are.
+    pub fn record_gap(&mut self, gap: Gap, rules: &HeaderRules) {
+        self.omissions.record_omission(KindSet(gap.kinds & rules.get_all_kinds().0), gap.since);
+        insert_gap(&mut self.table_gaps, gap);
+    }
+
+    pub fn has_table_gaps(&self) -> bool {
+        !self.table_gaps.is_empty()
     }
 
     pub fn has_history(&self, tile: Tile) -> bool {
@@ -245,16 +287,16 @@ impl StationClaims {
     pub fn clear_history(&mut self) {
         self.omission_count += 1;
         self.history_tiles.clear();
+        self.table_gaps.clear();
+        self.unlocated_omissions.clone_from(&self.omissions);
     }
 
-    pub fn set_gaps(&mut self, gaps: &[HeaderExtent], resolution: Resolution) {
-        self.gaps_until = gaps.iter().map(HeaderExtent::get_since).max();
-        self.gap_tiles = iter_gap_tiles(self.history_tiles.iter(), gaps, resolution).collect();
+    pub fn set_pending_gaps(&mut self, gaps: &[HeaderExtent]) {
+        self.pending_gaps.clear();
+        gaps.iter().for_each(|extent| insert_gap(&mut self.pending_gaps, extent.to_gap()));
     }
 
-    /// `gaps` are those of the last [`Self::set_gaps`].
-    pub fn add_history(&mut self, tiles: Vec<Tile>, gaps: &[HeaderExtent], resolution: Resolution, now: Timestamp) {
-        self.gap_tiles.extend(iter_gap_tiles(tiles.iter(), gaps, resolution));
+    pub fn add_history(&mut self, tiles: Vec<Tile>, now: Timestamp) {
         if self.history_tiles.is_empty() {
             self.history_valid_from = now;
         }
@@ -266,15 +308,14 @@ impl StationClaims {
     pub fn build_claim(&self, kinds: KindSet, requested_tiles: &[Tile], copied_at: Timestamp) -> Option<HeaderClaim> {
         let bounds = self.bounds.as_ref()?;
         let through = bounds.through.min(copied_at.min(self.written_at?) - REPORT_MARGIN_MS);
-        let since = self.gaps_until.map_or(bounds.since, |gaps_until| gaps_until.max(bounds.since));
-        let mut kinds: Vec<_> = iter_kind_indexes(kinds).map(|kind| KindSince { kind, since }).collect();
-        self.omissions.raise_since(&mut kinds);
+        let mut kinds: Vec<_> = iter_kind_indexes(kinds).map(|kind| KindSince { kind, since: bounds.since }).collect();
+        self.unlocated_omissions.raise_since(&mut kinds);
+        let mut gaps = self.table_gaps.clone();
+        self.pending_gaps.iter().for_each(|gap| insert_gap(&mut gaps, *gap));
         // The margin leaves room for the claim's time in transit.
         let has_valid_history =
             bounds.since == UNLIMITED_SINCE && self.history_valid_from <= through - REPORT_MARGIN_MS;
-        let history_tiles = requested_tiles
-            .iter()
-            .filter(|tile| has_valid_history && self.has_history(**tile) && !self.gap_tiles.contains(tile));
+        let history_tiles = requested_tiles.iter().filter(|tile| has_valid_history && self.has_history(**tile));
         Some(HeaderClaim {
             station: self.station.0.into(),
             through,
@@ -282,11 +323,33 @@ impl StationClaims {
             kinds,
             history_tiles: GridIndexList::new(history_tiles.map(|tile| tile.0)),
             history_valid_from: self.history_valid_from,
+            gaps,
             basis: Some(ClaimBasis { lacks_history: bounds.since != UNLIMITED_SINCE, ..bounds.basis.clone() }),
             version: COMPLETENESS_VERSION,
             ..HeaderClaim::default()
         })
     }
+}
+
+fn lacks_gap(mark: &CompletenessMark, gap: &Gap) -> bool {
+    !(mark.gaps.iter().any(|own| own.contains(gap))
+        || (mark.history_tiles.is_empty() && excludes_gap(&mark.kinds, gap)))
+}
+
+fn add_mark_gap(mark: &mut CompletenessMark, gap: Gap) {
+    if lacks_gap(mark, &gap) {
+        insert_gap(&mut mark.gaps, gap);
+    }
+}
+
+/// Returns whether `added` says all that `mark` does, if gaps do not count.
+fn is_replaced(mark: &CompletenessMark, added: &CompletenessMark) -> bool {
+    let reaches_back =
+        |entry: &KindSince| added.kinds.iter().any(|newer| newer.kind == entry.kind && newer.since <= entry.since);
+    mark.through <= added.through
+        && mark.kinds.iter().all(reaches_back)
+        && mark.zones.iter().all(|zone| added.zones.binary_search(zone).is_ok())
+        && mark.history_tiles.iter().all(|tile| added.history_tiles.binary_search(tile).is_ok())
 }
 
 /// A robot's marks, in order of arrival.
@@ -327,6 +390,7 @@ impl RobotMarks {
             zones: select_zones(scope.zones().unwrap_or_default()),
             history_tiles: Vec::new(),
             basis: claim.basis,
+            gaps: claim.gaps,
         };
         if claim.declared_kinds != mark.kinds || claim.history_tiles.is_some() {
             let history_tiles = claim.history_tiles.iter().flat_map(GridIndexList::iter).collect();
@@ -337,20 +401,12 @@ impl RobotMarks {
     }
 
     fn add_mark(&mut self, added: CompletenessMark) {
-        let is_replaced = |mark: &CompletenessMark| {
-            let reaches_back = |entry: &KindSince| {
-                added.kinds.iter().any(|newer| newer.kind == entry.kind && newer.since <= entry.since)
-            };
-            mark.through <= added.through
-                && mark.kinds.iter().all(reaches_back)
-                && mark.zones.iter().all(|zone| added.zones.binary_search(zone).is_ok())
-                && mark.history_tiles.iter().all(|tile| added.history_tiles.binary_search(tile).is_ok())
-        };
-        self.0.retain(|mark| !is_replaced(mark));
-        self.0.push(added);
-        if self.0.len() > MAX_MARK_COUNT {
-            self.0.remove(0);
+        self.0.retain(|mark| !is_replaced(mark, &added) || added.gaps.iter().any(|gap| lacks_gap(mark, gap)));
+        if self.0.len() >= MAX_MARK_COUNT {
+            // A flood changes the gaps of each claim, which must not displace the marks of other ground.
+            self.0.remove(self.0.iter().rposition(|mark| is_replaced(mark, &added)).unwrap_or(0));
         }
+        self.0.push(added);
     }
 
     /// Returns the latest mark as a claim for another robot, with its [`CompletenessMark::summary_kinds`].
@@ -364,6 +420,7 @@ impl RobotMarks {
             kinds: mark.kinds.clone(),
             zones: Some(encode_zones(mark.zones.iter().copied().map(Zone))?),
             basis: mark.basis.clone(),
+            gaps: mark.gaps.clone(),
             version: COMPLETENESS_VERSION,
             ..HeaderClaim::default()
         };
@@ -378,11 +435,14 @@ impl RobotMarks {
                 if scope.get_priority(*zone) == Priority::Unrequested {
                     mark.zones.remove(index);
                 } else {
-                    Omissions::from_block(deleted, *bits, rules).raise_since(&mut mark.kinds);
-                    mark.history_tiles.clear();
+                    add_mark_gap(mark, deleted.compute_gap(*bits, rules.resolution()));
                 }
             }
         }
+    }
+
+    pub fn add_gap(&mut self, gap: Gap) {
+        self.0.iter_mut().for_each(|mark| add_mark_gap(mark, gap));
     }
 }
 
@@ -405,16 +465,27 @@ impl Claims {
     }
 
     pub fn record_deletion(&mut self, deleted: &HeaderBlock, scope: &Scope, rules: &HeaderRules) {
+        let compute_gap = || deleted.compute_gap(u64::MAX, rules.resolution());
         match self {
-            Self::Station(claims) => {
-                claims.record_omission(collect_affected_kinds(deleted, u64::MAX, rules), deleted.latest_at)
-            }
+            Self::Station(claims) => claims.record_gap(compute_gap(), rules),
             Self::Satellite(Some((claim, _))) => {
-                Omissions::from_block(deleted, u64::MAX, rules).raise_since(&mut claim.kinds);
-                claim.history_tiles = None;
+                let (gap, has_history) =
+                    (compute_gap(), claim.history_tiles.is_some() || !claim.conditional_history.is_empty());
+                if has_history || !excludes_gap(&claim.kinds, &gap) {
+                    insert_gap(&mut claim.gaps, gap);
+                }
             }
             Self::Satellite(None) => {}
             Self::Robot(marks) => marks.record_deletion(deleted, scope, rules),
+        }
+    }
+
+    /// Precedes [`Self::record_deletion`] on a satellite if the block is past its retention. Such blocks lie on all
+    /// ground, so as gaps they would only widen the others.
+    pub fn record_expiry(&mut self, expired: &HeaderBlock, rules: &HeaderRules) {
+        if let Self::Satellite(Some((claim, _))) = self {
+            Omissions::from_block(expired, u64::MAX, rules).raise_since(&mut claim.kinds);
+            remove_history(claim);
         }
     }
 

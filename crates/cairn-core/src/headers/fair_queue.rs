@@ -40,6 +40,14 @@ impl<T: Weighted> FairQueue<T> {
         self.order.is_empty()
     }
 
+    pub fn count_sources(&self) -> usize {
+        self.sources.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.sources.values().flat_map(|queue| &queue.entries)
+    }
+
     pub fn push(&mut self, source: NodeId, entry: T) {
         let create_queue = || SourceQueue { entries: BinaryHeap::new(), start_time: self.virtual_time };
         let queue = self.sources.entry(source).or_insert_with(create_queue);

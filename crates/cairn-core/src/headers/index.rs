@@ -1,5 +1,6 @@
 //! Which headers and summaries the store's table has, by alias and by zone. It takes under 2 bytes per observation.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,8 +10,12 @@ use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::fleet::NodeId;
 use cairn_model::header_block::{BlockKey, HeaderBlock};
 use cairn_model::header_message::{AliasWord, WORD_BITS};
+use cairn_model::sequence_set::SequenceSet;
 use cairn_model::value::KindSet;
 use cairn_model::zone::Zone;
+
+use super::claims::Omissions;
+use super::obsolete::ObsoleteAliases;
 
 /// The index by zone lists spans of this many sequence numbers, because a robot stays in one zone for several blocks.
 const SPAN_LENGTH: u32 = 8 * WORD_BITS;
@@ -33,6 +38,11 @@ struct StreamBlocks {
 }
 
 impl StreamBlocks {
+    fn iter_blocks(&self, indexes: Range<u32>) -> impl Iterator<Item = &IndexedBlock> {
+        let later = self.blocks.range(self.find_position(indexes.start).unwrap_or_else(|position| position)..);
+        later.take_while(move |block| block.index < indexes.end)
+    }
+
     fn find_position(&self, index: u32) -> Result<usize, usize> {
         // The latest blocks are usually consecutive, and a search misses the processor's cache at each step.
         let Some(distance) = self.blocks.back().and_then(|last| last.index.checked_sub(index)) else {
@@ -55,6 +65,8 @@ pub struct HeaderIndex {
     known: AliasSet,
     /// False only if no block has skipped aliases.
     has_skipped: bool,
+    obsolete: ObsoleteAliases,
+    oldest_at: Timestamp,
     distinct_kinds: KindSet,
     allocated_bytes: u64,
 }
@@ -71,6 +83,8 @@ impl HeaderIndex {
             spans_by_zone: BTreeSet::new(),
             known: AliasSet::new(),
             has_skipped: false,
+            obsolete: ObsoleteAliases::default(),
+            oldest_at: Timestamp::MAX,
             distinct_kinds,
             allocated_bytes: 0,
         }
@@ -82,6 +96,42 @@ impl HeaderIndex {
 
     pub fn known(&self) -> &AliasSet {
         &self.known
+    }
+
+    pub fn obsolete(&self) -> &ObsoleteAliases {
+        &self.obsolete
+    }
+
+    /// Adds to [`Self::obsolete`] those of `words` whose blocks the index has. `until` covers them.
+    pub fn insert_obsolete(&mut self, words: impl IntoIterator<Item = AliasWord>, until: &Omissions) {
+        self.obsolete.raise_until(until);
+        for word in words {
+            if self.get_block(BlockKey::from_word(word)).is_some() {
+                self.obsolete.insert_word(word);
+            }
+        }
+    }
+
+    pub fn clear_obsolete(&mut self) {
+        self.obsolete = ObsoleteAliases::default();
+    }
+
+    /// Returns `aliases` with the obsolete ones.
+    pub fn add_obsolete<'a>(&self, mut aliases: Cow<'a, AliasSet>) -> Cow<'a, AliasSet> {
+        if !self.obsolete.aliases().is_empty() {
+            aliases.to_mut().insert_all(self.obsolete.aliases());
+        }
+        aliases
+    }
+
+    /// Returns the aliases that this node needs in no zone: those that the index [contains](Self::contains), and the
+    /// obsolete ones.
+    pub fn collect_settled(&self) -> Cow<'_, AliasSet> {
+        self.add_obsolete(if self.has_skipped {
+            Cow::Owned(self.collect_sufficient())
+        } else {
+            Cow::Borrowed(&self.known)
+        })
     }
 
     pub fn sum_bytes_by_source(&self) -> BTreeMap<NodeId, u64> {
@@ -124,11 +174,36 @@ impl HeaderIndex {
         stream: StreamId,
         sequences: Range<u32>,
     ) -> impl Iterator<Item = (BlockKey, &IndexedBlock)> {
-        let later = self.streams.get(&stream).into_iter().flat_map(move |own| {
-            own.blocks.range(own.find_position(sequences.start / WORD_BITS).unwrap_or_else(|position| position)..)
-        });
-        let overlapping = later.take_while(move |block| block.index * WORD_BITS < sequences.end);
-        overlapping.map(move |block| (BlockKey { stream, index: block.index }, block))
+        let indexes = sequences.start / WORD_BITS..sequences.end.div_ceil(WORD_BITS);
+        let blocks = self.streams.get(&stream).map(|own| own.iter_blocks(indexes)).into_iter().flatten();
+        blocks.map(move |block| (BlockKey { stream, index: block.index }, block))
+    }
+
+    /// Returns the blocks that overlap `aliases`, in ascending order, each with its word of `aliases`.
+    pub fn iter_overlapping(&self, aliases: &AliasSet) -> impl Iterator<Item = (BlockKey, &HeaderBlock, u64)> {
+        let streams = aliases
+            .iter_streams()
+            .filter_map(|(stream, sequences)| Some((stream, sequences, self.streams.get(&stream)?)));
+        streams.flat_map(|(stream, sequences, own)| {
+            sequences.iter_word_runs().flat_map(move |(indexes, bits)| {
+                own.iter_blocks(indexes)
+                    .map(move |block| (BlockKey { stream, index: block.index }, &*block.content, bits))
+            })
+        })
+    }
+
+    /// Returns a time that no block's [`HeaderBlock::latest_at`] precedes.
+    pub fn oldest_at(&self) -> Timestamp {
+        self.oldest_at
+    }
+
+    /// Returns [`Self::list_spans`] as a set.
+    pub fn collect_spans(&self, zones: &[Zone]) -> AliasSet {
+        let mut aliases = AliasSet::new();
+        for spans in self.list_spans(zones).chunk_by(|left, right| left.0 == right.0) {
+            aliases.insert_stream(spans[0].0, SequenceSet::from_runs(spans.iter().map(|span| span.1.clone())));
+        }
+        aliases
     }
 
     /// Returns ranges of aliases that contain every member of `zones`, ascending and disjoint.
@@ -141,10 +216,11 @@ impl HeaderIndex {
         starts.into_iter().map(|(stream, start)| (stream, start..start + SPAN_LENGTH)).collect()
     }
 
-    /// Sets the block `key` to `content`, which has all of its earlier members. Returns the members that are new,
+    /// Sets the block `key` to `content`, which has all of its earlier members that are not obsolete. Returns the members that are new,
     /// whose header has replaced a summary, or that have entered the global zone.
     pub fn insert_block(&mut self, key: BlockKey, content: Arc<HeaderBlock>, retained_from: Timestamp) -> u64 {
         let sufficient_bits = self.get_sufficient_bits(&content);
+        self.oldest_at = self.oldest_at.min(content.latest_at);
         let stream = self.streams.entry(key.stream).or_default();
         let found = stream.find_position(key.index);
         let previous_bytes = found.map_or(0, |position| stream.blocks[position].content.get_allocated_bytes());
@@ -222,6 +298,7 @@ impl HeaderIndex {
             stream.blocks.shrink_to(2 * stream.blocks.len().next_power_of_two());
         }
         self.known.set_word(key.stream, key.index, 0);
+        self.obsolete.remove_block(key);
         for (zone, _) in &removed.zone_bits {
             let has_zone = |block: &IndexedBlock| block.content.zone_bits.iter().any(|(other, _)| other == zone);
             if !self.iter_range(key.stream, get_span(key)).any(|(_, block)| has_zone(block)) {

@@ -1,5 +1,6 @@
 //! The exchange of headers on one open link: requests, batches and claims in both directions.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
@@ -12,9 +13,12 @@ use cairn_model::header_message::{
 };
 use cairn_model::message::ProtocolError;
 use cairn_model::value::KindSet;
-use cairn_model::zone::{Zone, list_zones_of_tiles};
+use cairn_model::zone::Zone;
 use prost::Message as _;
 
+use super::backlog::{DemandedHistory, HistoryDemand};
+use super::claims::remove_gaps;
+use super::history::merge_history_tiles;
 use super::index::HeaderIndex;
 use super::queue::{Arrival, HeaderQueue, PeerAliases, PeerRequest};
 use super::receiver::HeaderReceiver;
@@ -26,6 +30,7 @@ use super::scope::{Priority, Scope};
 use super::sender::HeaderSender;
 use super::table::HeaderTable;
 use crate::driver::Action;
+use crate::timer::has_elapsed;
 
 /// Bounds what waits for the peer's reply. What exceeds this waits for the next request.
 const MAX_UNANNOUNCED_COUNT: usize = 16_384;
@@ -107,6 +112,10 @@ pub struct HeaderLink {
     /// What the next request names beside the missing pending headers.
     lacking: AliasSet,
     is_claim_withheld: bool,
+    /// The bytes per millisecond that history may take. `None` is unlimited.
+    history_rate: Option<f64>,
+    /// When the last batch of history left, and its size.
+    last_history: (Timestamp, usize),
     /// The unsent parts of the latest request. They precede all batches.
     outbox: VecDeque<Bytes>,
 }
@@ -124,6 +133,8 @@ impl HeaderLink {
             request_limit: RequestLimit::Unlimited,
             lacking: AliasSet::new(),
             is_claim_withheld: false,
+            history_rate: None,
+            last_history: (0, 0),
             outbox: VecDeque::new(),
         }
     }
@@ -152,6 +163,10 @@ impl HeaderLink {
 
     pub fn set_claim_withheld(&mut self, is_withheld: bool) {
         self.is_claim_withheld = is_withheld;
+    }
+
+    pub fn set_history_rate(&mut self, history_rate: Option<f64>) {
+        self.history_rate = history_rate;
     }
 
     /// Makes the next request due, and asks in it for `lacking` at any age.
@@ -183,7 +198,7 @@ impl HeaderLink {
 
     /// Returns whether the peer lacks a header of this node's table that only a request for history would get.
     pub fn has_omissions(&self) -> bool {
-        self.sender.as_ref().is_some_and(|sender| !sender.queue().omissions().speculative.is_empty())
+        self.sender.as_ref().is_some_and(|sender| sender.queue().has_omissions())
     }
 
     /// Returns whether this link answers the peer's request with `request_id`.
@@ -213,8 +228,14 @@ impl HeaderLink {
             let aliases = collect_scoped_aliases(table.index(), &self.get_requested_scope(table), node);
             self.enqueue_request(request_id, &aliases, table, rules, now);
         } else {
-            self.enqueue_request(request_id, &table.trimmed().collect_unneeded(table.index()), table, rules, now);
+            self.enqueue_request(request_id, &self.collect_unneeded(table), table, rules, now);
         }
+    }
+
+    /// Returns the aliases that a satellite or station does not request.
+    fn collect_unneeded<'a>(&self, table: &'a HeaderTable) -> Cow<'a, AliasSet> {
+        let unneeded = table.trimmed().collect_unneeded(table.index());
+        if self.settings.role == Role::Station { unneeded } else { table.index().add_obsolete(unneeded) }
     }
 
     fn enqueue_request(
@@ -274,7 +295,7 @@ impl HeaderLink {
         let aliases = std::mem::take(&mut self.incomplete_request).to_set()?;
         // A peer that requests faster than it reads gets no further reply until the last one has left.
         if self.settings.replies_to_requests() && self.outbox.is_empty() {
-            let mut needed = aliases.difference(&table.trimmed().collect_unneeded(table.index()));
+            let mut needed = aliases.difference(&self.collect_unneeded(table));
             // No robot claims anything to this node, so it may request less than it lacks.
             if peer_role == Role::Robot {
                 needed = recent.assign_aliases(peer, &needed, now);
@@ -291,6 +312,7 @@ impl HeaderLink {
             });
         }
         let request = PeerRequest {
+            peer,
             aliases: if part.lists_needed { PeerAliases::Needed(aliases) } else { PeerAliases::Known(aliases) },
             global_aliases: part.global_aliases.as_ref().map(EncodedAliasSet::to_set).transpose()?,
             scope: decode_scope(&part, peer_role),
@@ -299,15 +321,17 @@ impl HeaderLink {
             distinct_kinds: peer_kinds,
             all_kinds: rules.get_all_kinds(),
             resolution: rules.resolution(),
+            reads_gaps: part.reads_gaps,
+            demands: self.sender.as_mut().map(|sender| sender.queue_mut().take_demands()).unwrap_or_default(),
         };
         let mut queue = HeaderQueue::new(table.index(), request);
         if role == Role::Robot && peer_role != Role::Robot {
             queue.limit_relayed_bytes(node, max_relayed_bytes);
         }
         queue.add_arrivals(table.index(), &self.unannounced.take().unwrap_or_default());
-        if let Some(previous) = self.sender.replace(HeaderSender::new(request_id, &part, queue)) {
-            self.set_history_tiles(previous.history_tiles().to_vec(), table.index(), rules);
-        }
+        let mut sender = HeaderSender::new(request_id, &part, queue, now);
+        self.sender.take().inspect(|previous| sender.set_history_tiles(previous.history_tiles().to_vec()));
+        self.sender = Some(sender);
         Ok(())
     }
 
@@ -339,12 +363,24 @@ impl HeaderLink {
         }
     }
 
-    /// Adds the headers of any age that touch `tiles` to what the peer gets. A robot gets only those in its scope.
-    pub fn set_history_tiles(&mut self, tiles: Vec<Tile>, index: &HeaderIndex, rules: &HeaderRules) {
-        if let Some(sender) = self.sender.as_mut().filter(|sender| sender.history_tiles() != tiles) {
-            sender.queue_mut().declare_zones(index, list_zones_of_tiles(&tiles, rules.resolution()));
-            sender.set_history_tiles(tiles);
+    /// Adds the history of `demanded` to what the peer gets, and returns its tiles. A robot gets that of its declared zones.
+    pub fn set_demands(&mut self, demanded: &[DemandedHistory], rules: &HeaderRules) -> &[Tile] {
+        let Some(sender) = &mut self.sender else { return &[] };
+        if self.settings.peer_role == Role::Satellite {
+            let (mut previous, mut has_changed) = (sender.queue_mut().take_demands(), false);
+            let decode_demand = |demanded: &DemandedHistory| {
+                let index = previous.iter().position(|demand| demand.equals(*demanded));
+                has_changed |= index.is_none();
+                index.map_or_else(
+                    || HistoryDemand::new(*demanded, rules.resolution()),
+                    |index| previous.swap_remove(index),
+                )
+            };
+            let demands = demanded.iter().map(decode_demand).collect();
+            sender.queue_mut().set_demands(demands, has_changed);
         }
+        sender.set_history_tiles(merge_history_tiles(&Vec::from_iter(demanded.iter().map(|demanded| demanded.tiles))));
+        sender.history_tiles()
     }
 
     /// Returns the next message, of about `max_bytes` at most, with its estimated size.
@@ -364,7 +400,13 @@ impl HeaderLink {
             return Some(send_bytes(bytes));
         }
         let sender = self.sender.as_mut()?;
-        let (batch, content) = sender.poll_batch(table.index(), max_bytes)?;
+        let (sent_at, sent_bytes) = self.last_history;
+        let may_send_history =
+            self.history_rate.is_none_or(|rate| has_elapsed(now, sent_at, (sent_bytes as f64 / rate) as i64));
+        let (batch, content, is_history) = sender.poll_batch(table.index(), max_bytes, may_send_history, now)?;
+        if is_history {
+            self.last_history = (now, content.estimated_bytes);
+        }
         let batch = HeaderBatch { sender_request_id: self.receiver.request_id(), ..batch };
         let message = build_message(sender.request_id(), rules, HeaderBody::Batch(batch));
         Some((Action::SendHeaders { peer, aliases: content.aliases, message }, content.estimated_bytes))
@@ -372,15 +414,26 @@ impl HeaderLink {
 
     fn poll_claim(&mut self, table: &HeaderTable, rules: &HeaderRules, now: Timestamp) -> Option<Bytes> {
         let may_claim = self.settings.sends_claims() && !self.is_claim_withheld;
-        let sender = self.sender.as_mut().filter(|sender| may_claim && sender.may_claim(rules))?;
+        let sender = self.sender.as_mut().filter(|sender| may_claim && sender.may_claim(rules, now))?;
         let own = table.build_claim(rules, sender.queue().request().distinct_kinds, sender.history_tiles(), now)?;
         let mut claim = sender.poll_claim(own, table.index(), now)?;
-        // Only the declared zones get headers of any age.
-        let is_declared = |zone| sender.queue().request().scope.get_priority(zone) == Priority::Declared;
-        let tiles = claim.history_tiles.iter().flat_map(GridIndexList::iter);
-        claim.history_tiles = GridIndexList::new(
-            tiles.filter(|tile| Zone::for_tile(Tile(*tile), rules.resolution()).is_some_and(is_declared)),
-        );
+        let PeerRequest { scope, reads_gaps, .. } = sender.queue().request();
+        if self.settings.peer_role == Role::Robot {
+            // Only the declared zones get headers of any age.
+            let is_declared = |tile: &u64| {
+                Zone::for_tile(Tile(*tile), rules.resolution())
+                    .is_some_and(|zone| scope.get_priority(zone) == Priority::Declared)
+            };
+            claim.conditional_history.retain(|history| history.robot == u32::from(self.settings.peer.0));
+            for tiles in
+                claim.conditional_history.iter_mut().map(|history| &mut history.tiles).chain([&mut claim.history_tiles])
+            {
+                *tiles = GridIndexList::new(tiles.iter().flat_map(GridIndexList::iter).filter(is_declared));
+            }
+        }
+        if !reads_gaps {
+            remove_gaps(&mut claim, rules.resolution());
+        }
         Some(build_message(sender.request_id(), rules, HeaderBody::Claim(claim)).into_bytes())
     }
 }

@@ -8,6 +8,7 @@
 //! Envelopes stay outside the state machine: the driver reads them for [`Action::SendHeaders`], and verifies and stores
 //! them for [`Action::WriteHeaders`].
 
+mod backlog;
 mod claims;
 mod comparison;
 mod copies;
@@ -18,6 +19,7 @@ mod history;
 mod holdings;
 mod index;
 mod link;
+mod obsolete;
 mod pending;
 mod queue;
 mod receiver;
@@ -34,11 +36,11 @@ mod trimmed;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::alias::{AliasSet, StreamId};
 use cairn_model::completeness::{HeaderExtent, KindSince, PendingHeaders, find_renumbered_kinds};
 use cairn_model::fleet::{Fleet, NodeId, Role};
-use cairn_model::grid::Tile;
 use cairn_model::header_block::get_header_allocated_bytes;
 use cairn_model::header_message::{HeaderBatch, HeaderBody, HeaderMessage};
 use cairn_model::header_storage::{HeaderQuota, HeaderWrite, RestoredHeaders, WrittenHeaders};
@@ -47,11 +49,11 @@ use cairn_model::message::ProtocolError;
 use cairn_model::prefetch::prefetch_value;
 use cairn_model::value::KindSet;
 
-use self::claims::{Claims, reconcile_clocks};
+pub use self::backlog::DemandedHistory;
+use self::claims::{Claims, exclude_gaps, reconcile_clocks};
 pub use self::copies::PayloadSource;
 use self::grouping::Grouping;
 use self::history::ReceivedHistory;
-pub use self::history::merge_history_tiles;
 use self::link::{HeaderLink, LinkSettings, RequestMessage};
 use self::queue::Arrival;
 use self::request::RecentRequests;
@@ -173,16 +175,16 @@ impl HeaderExchange {
         };
         let is_recent = |through| !has_elapsed(now, through, MAX_CLAIM_AGE_CYCLES * self.settings.cycle_ms);
         let speculative = marks.marks().iter().filter(|mark| mark.history_tiles.is_empty());
-        !speculative
-            .max_by_key(|mark| mark.through)
-            .is_some_and(|mark| is_recent(mark.through) && mark.kinds.iter().all(reaches_back))
+        !speculative.max_by_key(|mark| mark.through).is_some_and(|mark| {
+            let mut kinds = mark.kinds.clone();
+            exclude_gaps(&mut kinds, &mark.gaps);
+            is_recent(mark.through) && kinds.iter().all(reaches_back)
+        })
     }
 
     /// Sets the ground whose headers this robot requests. It requests none before the first call.
     pub fn set_interest(&mut self, interest: HeaderInterest) {
-        let scope = Scope::from_interest(&interest, self.rules.resolution());
-        if scope != *self.table.scope() {
-            self.table.set_scope(scope);
+        if self.table.set_scope(Scope::from_interest(&interest, self.rules.resolution()), &self.rules) {
             self.invalidate_requests();
         }
         if let Claims::Robot(marks) = self.table.claims() {
@@ -191,13 +193,15 @@ impl HeaderExchange {
         self.interest = Some(interest);
     }
 
-    /// Returns the tiles for which this robot asks the stations for headers of every age. It asks once for a likely
-    /// area, and continually for occupied ground and the next intents, so that the claims there keep reaching back.
-    pub fn list_missing_history(&self) -> Vec<Tile> {
-        self.interest.as_ref().map(|interest| self.received_history.list_demanded(interest)).unwrap_or_default()
+    /// Returns the tiles for which this robot's next demand asks for headers of every age, and its holdings there.
+    pub fn build_history_demand(&mut self, now: Timestamp) -> (Vec<u64>, Bytes) {
+        let tiles =
+            self.interest.as_ref().map(|interest| self.received_history.list_demanded(interest)).unwrap_or_default();
+        let holdings = self.table.list_holdings(&tiles, &self.rules, now);
+        (tiles.into_iter().map(|tile| tile.0).collect(), holdings)
     }
 
-    /// Returns the peers for which [`Self::set_history_tiles`] is due: those of a station whose archive has headers
+    /// Returns the peers for which [`Self::set_demanded_history`] is due: those of a station whose archive has headers
     /// that are too old for them to get otherwise.
     pub fn poll_history_peers(&mut self, now: Timestamp) -> Vec<NodeId> {
         let Claims::Station(claims) = self.table.claims() else { return Vec::new() };
@@ -211,11 +215,10 @@ impl HeaderExchange {
             .collect()
     }
 
-    /// Makes this station send `peer` the archived headers of any age that touch `tiles`.
-    pub fn set_history_tiles(&mut self, peer: NodeId, tiles: Vec<Tile>) {
+    /// Makes this station send `peer` the archived headers of any age that `demanded` lack.
+    pub fn set_demanded_history(&mut self, peer: NodeId, demanded: &[DemandedHistory]) {
         let Some(link) = self.links.get_mut(&peer) else { return };
-        self.table.request_history(&tiles);
-        link.set_history_tiles(tiles, self.table.index(), &self.rules);
+        self.table.request_history(link.set_demands(demanded, &self.rules));
         self.due_peers.insert(peer);
     }
 
@@ -328,6 +331,13 @@ impl HeaderExchange {
     pub fn set_allowance(&mut self, peer: NodeId, allowance_bytes: Option<u64>) {
         if let Some(link) = self.links.get_mut(&peer) {
             link.set_allowance(allowance_bytes);
+        }
+    }
+
+    /// Sets the bytes per millisecond that history may take on the link to `peer`. `None` removes the limit.
+    pub fn set_history_rate(&mut self, peer: NodeId, history_rate: Option<f64>) {
+        if let Some(link) = self.links.get_mut(&peer) {
+            link.set_history_rate(history_rate);
         }
     }
 
@@ -458,6 +468,7 @@ impl HeaderExchange {
             let is_current = self.links.get_mut(&sender).is_some_and(|link| link.receiver_mut().is_current(request_id));
             if is_whole && is_current && peer_kinds == self.rules.distinct_kinds() {
                 self.table.insert_skipped(&batch, &self.rules, now);
+                self.table.insert_obsolete(&batch, &self.rules, now);
             }
             if let Some(link) = self.links.get_mut(&sender).filter(|link| link.peer_role() != Role::Station) {
                 if link.is_serving(batch.sender_request_id) {

@@ -2,7 +2,7 @@
 //! and those that a table deletes. No archive can restore them, because their payloads have not arrived.
 //!
 //! Stations publish their lists to each other, so a list outlasts the disk of any one. An unretracted, listed header that
-//! the table lacks is a *gap*: the station requests it at any age, and claims no history for its zones. An alias leaves
+//! the table lacks is a *gap*: the station requests it at any age, and claims no history for its ground. An alias leaves
 //! the list only when the station holds its payload.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +12,7 @@ use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
 use cairn_model::completeness::{HeaderExtent, PendingHeaders};
 use cairn_model::fleet::{Fleet, NodeId};
+use cairn_model::gap::Gap;
 use cairn_model::header_block::{BlockKey, HeaderBlock};
 use cairn_model::record::MAX_RECORD_BYTES;
 use cairn_model::zone::Zone;
@@ -43,6 +44,7 @@ fn merge_extents(left: &HeaderExtent, right: &HeaderExtent) -> HeaderExtent {
         earliest_at: left.earliest_at.min(right.earliest_at),
         latest_at: left.latest_at.max(right.latest_at),
         zones: if zones.len() > MAX_ZONE_COUNT { vec![Zone::GLOBAL.0] } else { zones.into_iter().collect() },
+        bounds: left.bounds.zip(right.bounds).map(|(left, right)| left.union(right)),
     }
 }
 
@@ -52,7 +54,7 @@ fn is_retracted(extent: &HeaderExtent, rules: &HeaderRules) -> bool {
 
 impl Entry {
     /// Returns the headers of `block` that are not in `held`, if there are any.
-    fn from_block(key: BlockKey, block: &HeaderBlock, held: &AliasSet) -> Option<Self> {
+    fn from_block(key: BlockKey, block: &HeaderBlock, held: &AliasSet, rules: &HeaderRules) -> Option<Self> {
         let bits = block.get_header_bits() & !held.get_word(key.stream, key.index);
         let zones = block.zone_bits.iter().filter(|(_, zone_bits)| zone_bits & bits != 0).map(|(zone, _)| zone.0);
         let extent = HeaderExtent {
@@ -60,6 +62,7 @@ impl Entry {
             earliest_at: block.earliest_at,
             latest_at: block.latest_at,
             zones: BTreeSet::from_iter(zones).into_iter().collect(),
+            bounds: Some(block.compute_bounds(bits, rules.resolution())),
         };
         (bits != 0).then(|| Self { extent, aliases: key.to_word(bits).iter().collect() })
     }
@@ -282,7 +285,7 @@ impl PendingList {
     /// Takes the payloads that the store has found for `check`. Returns whether the list has changed.
     pub fn finish_check(&mut self, check: PendingCheck, held: &AliasSet, rules: &HeaderRules) -> bool {
         let blocks = self.candidate_blocks.drain(..check.block_count);
-        let own = blocks.filter_map(|(key, block)| Entry::from_block(key, &block, held)).collect();
+        let own = blocks.filter_map(|(key, block)| Entry::from_block(key, &block, held, rules)).collect();
         let others = self.candidate_entries.drain(..check.entry_count).collect();
         self.update_entries(own, others, held, rules)
     }
@@ -296,7 +299,8 @@ impl PendingList {
     /// check may be in progress. Returns whether the list has changed.
     pub fn list_deleted_blocks(&mut self, index: &HeaderIndex, rules: &HeaderRules) -> bool {
         let deleted = self.candidate_blocks.extract_if(.., |(key, _)| index.get_block(*key).is_none());
-        let own = Vec::from_iter(deleted.filter_map(|(key, block)| Entry::from_block(key, &block, &AliasSet::new())));
+        let own =
+            Vec::from_iter(deleted.filter_map(|(key, block)| Entry::from_block(key, &block, &AliasSet::new(), rules)));
         !own.is_empty() && self.update_entries(own, Vec::new(), &AliasSet::new(), rules)
     }
 
@@ -334,10 +338,10 @@ impl PendingList {
         has_changed
     }
 
-    /// Returns the latest capture among the entries of which `held` has a payload whose header the table lacks.
-    pub fn find_latest_arrival(&self, held: &AliasSet) -> Option<Timestamp> {
+    /// Returns the gaps of the entries of which `held` has a payload whose header the table lacks.
+    pub fn list_arrived_gaps(&self, held: &AliasSet) -> Vec<Gap> {
         let arrived = self.missing.intersection(held);
         let entries = self.entries.iter().filter(|entry| !entry.aliases.intersection(&arrived).is_empty());
-        entries.map(|entry| entry.extent.latest_at).max()
+        entries.map(|entry| entry.extent.to_gap()).collect()
     }
 }

@@ -37,6 +37,9 @@ pub fn collect_scoped_aliases(index: &HeaderIndex, scope: &Scope, robot: NodeId)
                 sequences.set_word(key.index, index.get_sufficient_bits(&block.content));
             }
         }
+        if let Some(obsolete) = index.obsolete().aliases().get_stream(stream) {
+            sequences |= SequenceSet::from_runs(spans.iter().map(|(_, span)| span.clone())) & obsolete;
+        }
         aliases.insert_stream(stream, sequences);
     }
     aliases
@@ -76,11 +79,14 @@ pub fn describe_request(
         source: source.0.into(),
         speculative_until: limit.speculative,
         declared_until: limit.declared,
+        next_until: limit.next,
     });
     HeaderRequest {
         declared_zones: scope.declared_zones().iter().map(|zone| zone.0).collect(),
         zone_list: encode_zones(scope.zones().unwrap_or_default().iter().copied()),
         source_limits: source_limits.collect(),
+        reads_gaps: true,
+        next_ground: scope.next_ground().to_vec(),
         // Ages, unlike times, hold whatever the two clocks say.
         max_age_ms: retention_start.map(|time| now.saturating_sub(time).max(0) as u64),
         ..HeaderRequest::default()
@@ -106,7 +112,8 @@ pub fn decode_scope(request: &HeaderRequest, peer_role: Role) -> Scope {
     if peer_role != Role::Robot {
         return Scope::default();
     }
-    Scope::from_zones(decode_zones(&request.zone_list), request.declared_zones.iter().copied().map(Zone).collect())
+    let declared_zones = request.declared_zones.iter().copied().map(Zone).collect();
+    Scope::from_zones(decode_zones(&request.zone_list), declared_zones, request.next_ground.clone())
 }
 
 /// A kind's `max_age_s` applies only on a link that `has_robot`.
@@ -114,12 +121,14 @@ pub fn decode_limits(request: &HeaderRequest, has_robot: bool, rules: &HeaderRul
     let decode_limit = |limit: &SourceLimit| {
         (
             NodeId(limit.source as u16),
-            ByPriority { speculative: limit.speculative_until, declared: limit.declared_until },
+            ByPriority { speculative: limit.speculative_until, declared: limit.declared_until, next: limit.next_until },
         )
     };
     AgeLimits {
         speculative_until: request.max_age_ms.map(|age_ms| now.saturating_sub_unsigned(age_ms)),
         by_source: request.source_limits.iter().map(decode_limit).collect(),
         by_kind: if has_robot { rules.list_speculation_starts(now) } else { Vec::new() },
+        obsolete_until: rules.list_obsolete_until(now),
+        history_until: rules.get_retention_start(now),
     }
 }

@@ -14,7 +14,7 @@ use cairn_model::alias::{AliasSet, EncodedAliasSet};
 use cairn_model::header_block::{BlockKey, HeaderBlock};
 use cairn_model::value::KindSet;
 
-use super::eviction::{SourceLimits, select_victims};
+use super::eviction::{EvictionView, SourceLimits};
 use super::index::HeaderIndex;
 use super::rules::HeaderRules;
 use super::scope::Scope;
@@ -103,11 +103,14 @@ impl RetractedHeaders {
     }
 
     /// Returns the blocks that exceed the share of a table of `capacity_bytes`.
-    pub fn select_excess(&self, capacity_bytes: u64, scope: &Scope) -> Vec<BlockKey> {
+    pub fn select_excess(&self, capacity_bytes: u64, scope: &Scope, rules: &HeaderRules) -> Vec<BlockKey> {
         match self.allocated_bytes().saturating_sub(capacity_bytes / SHARE_DIVISOR) {
             0 => Vec::new(),
             excess_bytes => {
-                select_victims(&self.index, scope, &AliasSet::new(), excess_bytes, &mut SourceLimits::new())
+                // Without a capacity, the selection allows no margin.
+                let (pending, resolution) = (&AliasSet::new(), rules.resolution());
+                let view = EvictionView { index: &self.index, scope, pending, capacity_bytes: 0, resolution };
+                view.select_victims(excess_bytes, &mut SourceLimits::new())
             }
         }
     }

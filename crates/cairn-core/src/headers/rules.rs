@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use cairn_model::Timestamp;
+use cairn_model::clock::CLOCK_TOLERANCE_MS;
 use cairn_model::completeness::{hash_filtering_retractions, hash_kind_names, hash_retracted_periods};
 use cairn_model::fleet::{Area, Fleet, NodeId};
 use cairn_model::grid::Resolution;
@@ -19,6 +20,8 @@ pub struct HeaderRules {
     distinct_kinds: KindSet,
     /// By kind.
     max_ages_ms: Vec<i64>,
+    /// By kind. `None` is unlimited.
+    max_histories_ms: Vec<Option<i64>>,
     /// The longest `max_age_s` of a distinct kind.
     retention_ms: i64,
     retracted_periods: Vec<(NodeId, Range<Timestamp>)>,
@@ -45,6 +48,7 @@ impl HeaderRules {
             kind_hashes: hash_kind_names(fleet),
             distinct_kinds: model.get_distinct_kinds(),
             max_ages_ms: model.kinds.iter().map(get_max_age_ms).collect(),
+            max_histories_ms: model.kinds.iter().map(Kind::get_max_history_ms).collect(),
             retention_ms: distinct_kinds.map(get_max_age_ms).fold(MIN_RETENTION_CYCLES * fleet.cycle_ms, i64::max),
             retracted_periods: fleet.retractions.periods.clone(),
             retraction_hashes: hash_retracted_periods(fleet),
@@ -86,7 +90,34 @@ impl HeaderRules {
 
     /// Returns, by kind, the date of the oldest header that goes to or from a robot speculatively.
     pub fn list_speculation_starts(&self, now: Timestamp) -> Vec<Timestamp> {
-        self.max_ages_ms.iter().map(|max_age_ms| now.saturating_sub(*max_age_ms)).collect()
+        let starts = self.max_ages_ms.iter().map(|max_age_ms| now.saturating_sub(*max_age_ms));
+        starts
+            .zip(self.iter_obsolete_until(now))
+            .map(|(start_at, obsolete_until)| start_at.max(obsolete_until))
+            .collect()
+    }
+
+    /// Returns, by kind, the date of the oldest header that an answer needs.
+    pub fn list_history_starts(&self, now: Timestamp) -> Vec<Timestamp> {
+        self.max_histories_ms
+            .iter()
+            .map(|max_ms| max_ms.map_or(Timestamp::MIN, |max_ms| now.saturating_sub(max_ms)))
+            .collect()
+    }
+
+    /// Returns, by kind, the date of the newest [obsolete](super::obsolete) header. It precedes the start of the history by
+    /// a margin, so that a robot whose clock is behind still has enough.
+    pub fn list_obsolete_until(&self, now: Timestamp) -> Vec<Timestamp> {
+        self.iter_obsolete_until(now).collect()
+    }
+
+    fn iter_obsolete_until(&self, now: Timestamp) -> impl Iterator<Item = Timestamp> {
+        let compute_until = move |max_ms: i64| now.saturating_sub(max_ms + CLOCK_TOLERANCE_MS.max(max_ms / 16));
+        self.max_histories_ms.iter().map(move |max_ms| max_ms.map_or(Timestamp::MIN, compute_until))
+    }
+
+    pub fn find_shortest_history_ms(&self) -> Option<i64> {
+        self.max_histories_ms.iter().flatten().copied().min()
     }
 
     /// Returns whether one retracted period of `source` contains both times.

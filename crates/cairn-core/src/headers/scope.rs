@@ -1,9 +1,13 @@
 //! The ground whose headers a node requests.
 
+use cairn_model::gap::{Bounds, cover_tiles};
 use cairn_model::grid::{Position, Resolution, Tile};
 use cairn_model::header_block::HeaderBlock;
 use cairn_model::header_message::GridIndexList;
 use cairn_model::zone::{Zone, list_zones_near, list_zones_of_tiles};
+
+/// The boxes that stand for a robot's next ground in each request.
+const MAX_NEXT_BOX_COUNT: usize = 8;
 
 /// Where a robot is and may go.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -13,6 +17,8 @@ pub struct HeaderInterest {
     pub radius_m: f64,
     /// The tiles of the areas that it is in, and then of its intents in order of entry.
     pub declared_tiles: Vec<Tile>,
+    /// This many of them are of the areas that it is in, and of its first intent.
+    pub next_tile_count: usize,
     /// The tiles of the areas that it is likeliest to enter without notice. They get headers of any age too.
     pub likely_tiles: Vec<Tile>,
     /// The tiles of the other areas in its forecast.
@@ -25,6 +31,8 @@ pub enum Priority {
     Unrequested,
     Speculative,
     Declared,
+    /// Only of a block: it is in a declared zone, and touches the ground that the robot is on or enters next.
+    Next,
 }
 
 /// One value for each requested [`Priority`].
@@ -32,6 +40,7 @@ pub enum Priority {
 pub struct ByPriority<T> {
     pub speculative: T,
     pub declared: T,
+    pub next: T,
 }
 
 impl<T> ByPriority<T> {
@@ -40,14 +49,7 @@ impl<T> ByPriority<T> {
             Priority::Unrequested => None,
             Priority::Speculative => Some(&self.speculative),
             Priority::Declared => Some(&self.declared),
-        }
-    }
-
-    pub fn get_mut(&mut self, priority: Priority) -> Option<&mut T> {
-        match priority {
-            Priority::Unrequested => None,
-            Priority::Speculative => Some(&mut self.speculative),
-            Priority::Declared => Some(&mut self.declared),
+            Priority::Next => Some(&self.next),
         }
     }
 }
@@ -61,6 +63,8 @@ pub struct Scope {
     declared_zones: Vec<Zone>,
     /// Those of `declared_zones` that are not only likely.
     required_zones: Vec<Zone>,
+    /// See [`Priority::Next`].
+    next_ground: Vec<Bounds>,
 }
 
 fn sort_zones(zones: &mut Vec<Zone>) {
@@ -76,19 +80,30 @@ impl Scope {
         }
         let required_zones = list_zones_of_tiles(&interest.declared_tiles, resolution);
         let declared_zones = [&required_zones[..], &list_zones_of_tiles(&interest.likely_tiles, resolution)].concat();
-        Self { required_zones, ..Self::from_zones(zones, declared_zones) }
+        let next_ground =
+            cover_tiles(&interest.declared_tiles[..interest.next_tile_count], resolution, MAX_NEXT_BOX_COUNT);
+        Self { required_zones, ..Self::from_zones(zones, declared_zones, next_ground) }
     }
 
     /// Returns the scope of the declared and occupied ground alone.
     pub fn to_required(&self) -> Self {
-        Self::from_zones(Vec::new(), self.required_zones.clone())
+        Self::from_zones(Vec::new(), self.required_zones.clone(), self.next_ground.clone())
     }
 
-    pub fn from_zones(mut zones: Vec<Zone>, mut declared_zones: Vec<Zone>) -> Self {
+    pub fn from_zones(mut zones: Vec<Zone>, mut declared_zones: Vec<Zone>, next_ground: Vec<Bounds>) -> Self {
         zones.extend(&declared_zones);
         sort_zones(&mut zones);
         sort_zones(&mut declared_zones);
-        Self { zones: Some(zones), declared_zones, required_zones: Vec::new() }
+        Self { zones: Some(zones), declared_zones, required_zones: Vec::new(), next_ground }
+    }
+
+    pub fn has_same_zones(&self, other: &Self) -> bool {
+        (&self.zones, &self.declared_zones, &self.required_zones)
+            == (&other.zones, &other.declared_zones, &other.required_zones)
+    }
+
+    pub fn next_ground(&self) -> &[Bounds] {
+        &self.next_ground
     }
 
     pub fn zones(&self) -> Option<&[Zone]> {
@@ -109,16 +124,17 @@ impl Scope {
         }
     }
 
-    pub fn get_block_priority(&self, block: &HeaderBlock) -> Priority {
-        block.zone_bits.iter().map(|(zone, _)| self.get_priority(*zone)).max().unwrap_or(Priority::Unrequested)
+    /// Returns the priority of the members `bits` of `block`, which are in `zone`.
+    pub fn get_member_priority(&self, block: &HeaderBlock, zone: Zone, bits: u64, resolution: Resolution) -> Priority {
+        let priority = self.get_priority(zone);
+        let bounds = (priority == Priority::Declared).then(|| block.compute_bounds(bits, resolution));
+        let is_next = bounds.is_some_and(|bounds| self.next_ground.iter().any(|ground| ground.intersects(bounds)));
+        if is_next { Priority::Next } else { priority }
     }
 
-    /// Declares those of `zones` that are speculative, and returns them.
-    pub fn declare_zones(&mut self, mut zones: Vec<Zone>) -> Vec<Zone> {
-        zones.retain(|zone| self.get_priority(*zone) == Priority::Speculative);
-        self.declared_zones.extend(&zones);
-        sort_zones(&mut self.declared_zones);
-        zones
+    /// Returns the highest priority of a zone of `block`.
+    pub fn get_block_priority(&self, block: &HeaderBlock) -> Priority {
+        block.zone_bits.iter().map(|(zone, _)| self.get_priority(*zone)).max().unwrap_or(Priority::Unrequested)
     }
 }
 

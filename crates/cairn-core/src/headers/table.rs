@@ -4,6 +4,7 @@
 //! of pending headers, deletions with the marks and state that match them, copies of held payloads' headers, copies of a tile's history, and a write
 //! of the state that only dates a station's claims. The last two take turns. Copies for other stations follow them.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -12,13 +13,14 @@ use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet, EncodedAliasSet};
 use cairn_model::clock::{CLOCK_TOLERANCE_MS, has_stepped, is_plausible_time};
 use cairn_model::completeness::{
-    COMPLETENESS_VERSION, ClaimBounds, CompletenessMarks, KindSince, PendingHeaders, find_renumbered_kinds,
+    ClaimBounds, CompletenessMarks, KindSince, PendingHeaders, STORED_MARKS_VERSION, find_renumbered_kinds,
     has_undone_retraction,
 };
 use cairn_model::fleet::{Fleet, NodeId, Role};
+use cairn_model::gap::insert_gap;
 use cairn_model::grid::Tile;
 use cairn_model::header_block::{BlockKey, HeaderBlock};
-use cairn_model::header_message::{HeaderBatch, HeaderClaim};
+use cairn_model::header_message::{AliasWord, HeaderBatch, HeaderClaim};
 use cairn_model::header_storage::{HeaderWrite, RestoredHeaders, WrittenHeaders};
 use cairn_model::item::Item;
 use cairn_model::value::KindSet;
@@ -28,8 +30,10 @@ use prost::Message as _;
 use super::claims::{Claims, Omissions, RobotMarks, StationClaims, remove_summary_kinds, should_replace_claim};
 use super::comparison::Comparison;
 use super::copies::{PayloadCopies, PayloadCopy, PayloadSource};
-use super::eviction::{SourceLimits, lift_declared_limits, select_victims};
+use super::eviction::{EvictionView, SourceLimits};
+use super::history::ListedHoldings;
 use super::index::{HeaderIndex, IndexedBlock};
+use super::obsolete::{iter_obsolete_gaps, select_obsolete_bits};
 use super::pending::{PendingCheck, PendingList};
 use super::queue::Arrival;
 use super::retracted::{RetractedHeaders, StoredExemptions};
@@ -90,10 +94,23 @@ struct StoredState {
     /// [`Comparison::deleted_summaries`].
     #[prost(message, optional, tag = "16")]
     deleted_summaries: Option<EncodedAliasSet>,
+    /// [`HeaderIndex::collect_settled`], if there is an `obsolete_until`. `known` then has the obsolete aliases too.
+    #[prost(message, optional, tag = "30")]
+    settled: Option<EncodedAliasSet>,
+    #[prost(message, repeated, tag = "31")]
+    obsolete_until: Vec<KindSince>,
+}
+
+/// The obsolete headers that one write deletes.
+#[derive(Default)]
+struct Pruning {
+    words: Vec<AliasWord>,
+    /// Covers `words`.
+    until: Omissions,
 }
 
 enum LocalWrite {
-    Update { deletions: Vec<BlockKey>, copied: Bytes },
+    Update { deletions: Vec<BlockKey>, pruning: Pruning, copied: Bytes },
     CopyPayloads { copy: PayloadCopy },
     CopyTiles { tiles: Vec<Tile>, omission_count: u64 },
     CopyRequested { aliases: AliasSet },
@@ -123,6 +140,8 @@ pub struct HeaderTable {
     retracted: RetractedHeaders,
     claims: Claims,
     scope: Scope,
+    /// Empty, except on a robot.
+    listed_holdings: ListedHoldings,
     capacity_bytes: u64,
     /// A station's requests do not have them.
     source_limits: SourceLimits,
@@ -141,6 +160,8 @@ pub struct HeaderTable {
     has_outdated_gaps: bool,
     /// Removed from the index, and not yet part of a write.
     pending_deletions: Vec<BlockKey>,
+    /// On a robot: blocks with obsolete headers, which stay in the index until a write has deleted them.
+    unpruned_keys: Vec<BlockKey>,
     /// On a station: the time before which blocks have expired, until the store is asked which of their payloads it has.
     unchecked_retention_start: Option<Timestamp>,
     /// What the indexes of kinds mean on the disk. See [`Self::adopt_kind_indexes`].
@@ -162,6 +183,7 @@ pub struct HeaderTable {
     is_clock_restored: bool,
     failed_at: Option<Timestamp>,
     expiry_timer: Timer,
+    pruning_timer: Timer,
     pending_timer: Timer,
     gap_timer: Timer,
     clock_timer: Timer,
@@ -183,7 +205,7 @@ impl HeaderTable {
     ) -> Self {
         let mut state = StoredState::decode(restored.state).unwrap_or_default();
         let (pending, exemptions) = (PendingList::new(&state.pending, rules), state.exemptions.take());
-        let (is_current_version, clock_read_at) = (restored.marks.version == COMPLETENESS_VERSION, state.clock_read_at);
+        let (is_current_version, clock_read_at) = (restored.marks.has_valid_version(), state.clock_read_at);
         if !is_current_version {
             // Its omissions may be missing or postdated, so a listing derives them again. Skipped aliases lack zones.
             state = StoredState {
@@ -215,21 +237,26 @@ impl HeaderTable {
             state = StoredState { copied_kinds: state.copied_kinds, ..StoredState::default() };
         }
         let known = state.known.to_set().unwrap_or_default();
-        let mut index = HeaderIndex::new(rules.distinct_kinds());
+        let settled = state.settled.take().unwrap_or_default().to_set().unwrap_or_default();
+        let (mut index, mut obsolete_words) = (HeaderIndex::new(rules.distinct_kinds()), Vec::new());
         for (key, block) in restored.blocks {
-            let (skipped_bits, retained_from) =
-                (known.get_word(key.stream, key.index) & !block.get_member_bits(), block.latest_at);
+            let [known_bits, obsolete_bits] =
+                [&known, &settled].map(|aliases| aliases.get_word(key.stream, key.index) & !block.get_member_bits());
+            let retained_from = block.latest_at;
             index.insert_block(key, Arc::new(block), retained_from);
-            if skipped_bits != 0 {
-                index.insert_skipped(key.to_word(skipped_bits));
+            if known_bits & !obsolete_bits != 0 {
+                index.insert_skipped(key.to_word(known_bits & !obsolete_bits));
             }
+            obsolete_words.extend((obsolete_bits != 0).then(|| key.to_word(obsolete_bits)));
         }
+        index.insert_obsolete(obsolete_words, &Omissions::from_encoded(&state.obsolete_until));
         let mut table = Self {
             index,
             retracted: RetractedHeaders::new(exemptions, is_undone),
             claims,
             // Until a robot's interest is set, no zone counts as unrequested, so that nothing expires.
             scope: Scope::default(),
+            listed_holdings: ListedHoldings::default(),
             capacity_bytes,
             source_limits: SourceLimits::new(),
             trimmed: TrimmedAliases::default(),
@@ -241,6 +268,7 @@ impl HeaderTable {
             pending,
             has_outdated_gaps: true,
             pending_deletions: Vec::new(),
+            unpruned_keys: Vec::new(),
             unchecked_retention_start: None,
             kind_hashes: restored.marks.kind_hashes,
             renumbered_kinds: KindSet(0),
@@ -254,6 +282,7 @@ impl HeaderTable {
             is_clock_restored: true,
             failed_at: None,
             expiry_timer: Timer::default(),
+            pruning_timer: Timer::default(),
             pending_timer: Timer::default(),
             gap_timer: Timer::default(),
             clock_timer: Timer::default(),
@@ -337,9 +366,29 @@ impl HeaderTable {
         self.capacity_bytes / 8 * 7
     }
 
-    pub fn set_scope(&mut self, scope: Scope) {
-        lift_declared_limits(&self.index, &self.scope, &scope, self.capacity_bytes, &mut self.source_limits);
-        self.scope = scope;
+    /// Returns whether the table's requests are outdated.
+    pub fn set_scope(&mut self, scope: Scope, rules: &HeaderRules) -> bool {
+        if scope == self.scope {
+            return false;
+        }
+        let previous = std::mem::replace(&mut self.scope, scope);
+        let mut limits = std::mem::take(&mut self.source_limits);
+        self.get_eviction_view(&AliasSet::new(), rules).lift_declared_limits(&previous, &mut limits);
+        self.source_limits = limits;
+        // Without limits, the next ground decides only the order of history.
+        !self.scope.has_same_zones(&previous) || !self.source_limits.is_empty()
+    }
+
+    /// Returns this robot's holdings for a demand of `tiles`.
+    pub fn list_holdings(&mut self, tiles: &[Tile], rules: &HeaderRules, now: Timestamp) -> Bytes {
+        // Every satellite has the newer headers, also by the time at which a station reads the demand.
+        let until = rules.get_retention_start(now).midpoint(now);
+        self.listed_holdings.list_holdings(&self.index, tiles, until, rules.resolution())
+    }
+
+    fn get_eviction_view<'a>(&'a self, pending: &'a AliasSet, rules: &HeaderRules) -> EvictionView<'a> {
+        let Self { index, scope, capacity_bytes, .. } = self;
+        EvictionView { index, scope, pending, capacity_bytes: *capacity_bytes, resolution: rules.resolution() }
     }
 
     pub fn set_claims_suspended(&mut self, is_suspended: bool, now: Timestamp) {
@@ -397,6 +446,7 @@ impl HeaderTable {
         self.delete_renumbered(rules);
         if is_undone || has_new_kinds {
             self.clear_skipped(rules);
+            self.index.clear_obsolete();
             self.trimmed.clear();
             self.copies.restart_copies(held);
             self.comparison.restart(previous.get_summary_kinds(), self.renumbered_kinds.0 != 0, rules);
@@ -407,7 +457,7 @@ impl HeaderTable {
         }
         self.delete_retracted(rules);
         self.pending.apply_rules(rules);
-        self.has_outdated_gaps = true;
+        (self.has_outdated_gaps, self.pruning_timer) = (true, Timer::default());
         is_undone || has_new_kinds
     }
 
@@ -449,6 +499,7 @@ impl HeaderTable {
             self.source_limits.clear();
             self.trimmed.clear();
             self.remove_retracted(keys, rules);
+            self.close_table_gaps();
         }
     }
 
@@ -487,6 +538,23 @@ impl HeaderTable {
             }
         }
         self.skipped_until.insert_all(&until);
+    }
+
+    /// As [`Self::insert_skipped`], for the obsolete aliases of `batch`.
+    pub fn insert_obsolete(&mut self, batch: &HeaderBatch, rules: &HeaderRules, now: Timestamp) {
+        let until = Omissions::from_encoded(&batch.obsolete_until);
+        if !until.is_empty() && !until.exceeds_limits(KindSet::ALL, &rules.list_history_starts(now)) {
+            self.index.insert_obsolete(batch.obsolete.iter().copied(), &until);
+        }
+    }
+
+    /// Makes a station copy the demanded history again, if its table has left some of that out.
+    fn close_table_gaps(&mut self) {
+        if let Claims::Station(claims) = &mut self.claims
+            && claims.has_table_gaps()
+        {
+            claims.clear_history();
+        }
     }
 
     fn clear_skipped(&mut self, rules: &HeaderRules) {
@@ -584,16 +652,18 @@ impl HeaderTable {
         }
         let previous = self.pending.missing().clone();
         if self.pending.update_gaps(&self.index, rules) {
-            claims.set_gaps(self.pending.gaps(), rules.resolution());
+            claims.set_pending_gaps(self.pending.gaps());
         }
         let added = self.pending.missing().difference(&previous);
         TableChange::from_invalidation(!added.difference(self.trimmed.aliases()).is_empty())
     }
 
     /// Notes that the store has the payloads in `held`, before `pending` drops them. If one ends a gap, the table may
-    /// still lack its header, so the history is copied again.
+    /// still lack its header, so the history is copied again once there is space.
     fn record_held_payloads(&mut self, held: &AliasSet, rules: &HeaderRules) {
-        self.record_omission(rules.get_all_kinds(), self.pending.find_latest_arrival(held));
+        if let Claims::Station(claims) = &mut self.claims {
+            self.pending.list_arrived_gaps(held).into_iter().for_each(|gap| claims.record_gap(gap, rules));
+        }
         self.has_outdated_gaps = true;
     }
 
@@ -613,7 +683,7 @@ impl HeaderTable {
             self.copies.record_checkpoint(held, rules.get_all_kinds());
             self.needs_update |= !held.is_empty();
         }
-        self.needs_update |= !self.skipped_until.is_empty();
+        self.needs_update |= !self.skipped_until.is_empty() || !self.index.obsolete().until().is_empty();
     }
 
     /// Notes that the archive also has payloads that no set passed to this table has listed. Unless they were copied
@@ -635,6 +705,7 @@ impl HeaderTable {
     ) {
         // The sender took the skipped aliases for held. A request lists none of them in a declared zone.
         self.skipped_until.raise_since(&mut claim.kinds);
+        iter_obsolete_gaps(self.index.obsolete().until()).for_each(|gap| insert_gap(&mut claim.gaps, gap));
         for kinds in [&mut claim.kinds, &mut claim.declared_kinds] {
             kinds.retain(|entry| rules.get_all_kinds().contains_index(entry.kind as usize));
         }
@@ -647,6 +718,7 @@ impl HeaderTable {
                 }
             }
             Claims::Robot(marks) => {
+                self.listed_holdings.resolve_conditions(&mut claim, &self.index);
                 marks.remove_postdated(now);
                 marks.add_claim(claim, scope, rules.get_summary_kinds());
                 self.needs_update = true;
@@ -668,7 +740,9 @@ impl HeaderTable {
             _ if self.renumbered_kinds.0 != 0 => return None,
             Claims::Station(claims) => {
                 let copied_at = self.copies.get_completed_at(now)?;
-                (claims.build_claim(rules.get_all_kinds(), history_tiles, copied_at)?, rules.get_summary_kinds())
+                let mut claim = claims.build_claim(rules.get_all_kinds(), history_tiles, copied_at)?;
+                iter_obsolete_gaps(self.index.obsolete().until()).for_each(|gap| insert_gap(&mut claim.gaps, gap));
+                (claim, rules.get_summary_kinds())
             }
             Claims::Satellite(claim) => claim.clone()?,
             Claims::Robot(marks) => marks.build_claim()?,
@@ -715,7 +789,7 @@ impl HeaderTable {
     /// it is [a station's](super::trimmed). It deletes that only when other headers leave less than a sixteenth, because
     /// the oldest have arrived last. Returns whether its requests are outdated.
     fn trim_if_full(&mut self, rules: &HeaderRules) -> bool {
-        self.delete_blocks(self.retracted.select_excess(self.capacity_bytes, &self.scope), rules);
+        self.delete_blocks(self.retracted.select_excess(self.capacity_bytes, &self.scope, rules), rules);
         let is_station = matches!(self.claims, Claims::Station(_));
         let allocated_bytes = self.index.allocated_bytes();
         if allocated_bytes > self.get_full_bytes() {
@@ -726,10 +800,11 @@ impl HeaderTable {
             if !needs_deletion && (lacks_scope || allocated_bytes < self.limited_bytes + self.capacity_bytes / 64) {
                 return false;
             }
-            let (excess_bytes, previous_limits) =
+            let (excess_bytes, mut limits) =
                 (allocated_bytes - self.capacity_bytes / 8 * 6, self.source_limits.clone());
             let pending = if needs_deletion { self.pending.listed() } else { &AliasSet::new() };
-            let victims = select_victims(&self.index, &self.scope, pending, excess_bytes, &mut self.source_limits);
+            let victims = self.get_eviction_view(pending, rules).select_victims(excess_bytes, &mut limits);
+            let previous_limits = std::mem::replace(&mut self.source_limits, limits);
             if needs_deletion {
                 self.limited_bytes = 0;
                 if is_station {
@@ -757,6 +832,7 @@ impl HeaderTable {
         if allocated_bytes < self.capacity_bytes / 2 {
             self.source_limits.clear();
             self.trimmed.clear();
+            self.close_table_gaps();
         }
         false
     }
@@ -772,22 +848,71 @@ impl HeaderTable {
             self.clear_skipped(rules);
             return TableChange::from_invalidation(true);
         }
+        // Likewise for `max_history_s`.
+        let obsolete_until = self.index.obsolete().until();
+        if !obsolete_until.is_empty() && obsolete_until.exceeds_limits(KindSet::ALL, &rules.list_history_starts(now)) {
+            self.index.clear_obsolete();
+            if let Claims::Station(claims) = &mut self.claims {
+                claims.clear_history();
+            }
+            return TableChange::from_invalidation(true);
+        }
+        let is_robot = matches!(self.claims, Claims::Robot(_));
+        if let Some(history_ms) = rules.find_shortest_history_ms().filter(|_| is_robot)
+            && self.pruning_timer.poll(now, (history_ms / 16).clamp(RETRY_MS, EXPIRY_PERIOD_MS))
+        {
+            let obsolete_until = rules.list_obsolete_until(self.limit_to_newest(now));
+            let blocks = self.index.iter_blocks().filter(|(_, IndexedBlock { content, .. })| {
+                select_obsolete_bits(content, &obsolete_until, rules.resolution()) & content.get_header_bits() != 0
+            });
+            self.unpruned_keys = blocks.map(|(key, _)| key).collect();
+            self.needs_update |= !self.unpruned_keys.is_empty();
+        }
         if !self.expiry_timer.poll(now, EXPIRY_PERIOD_MS) {
             return TableChange::default();
         }
-        // A clock that runs ahead expires nothing, because age is counted up to the newest header at most.
-        let newest = self.index.iter_blocks().map(|(_, block)| block.retained_from).max();
-        let retention_start = rules.get_retention_start(newest.unwrap_or(now).min(now));
+        let retention_start = rules.get_retention_start(self.limit_to_newest(now));
         if matches!(self.claims, Claims::Station(_)) {
             let has_expired = self.iter_expired(retention_start).next().is_some();
             self.unchecked_retention_start = has_expired.then_some(retention_start);
             return TableChange::default();
         }
-        let is_robot = matches!(self.claims, Claims::Robot(_));
         let is_kept = |block: &HeaderBlock| is_robot && self.scope.get_block_priority(block) != Priority::Unrequested;
         let keys =
-            self.iter_expired(retention_start).filter(|(_, block)| !is_kept(block)).map(|(key, _)| key).collect();
+            Vec::from_iter(self.iter_expired(retention_start).filter(|(_, block)| !is_kept(block)).map(|(key, _)| key));
+        for block in keys.iter().filter_map(|key| self.index.get_block(*key)) {
+            self.claims.record_expiry(&block.content, rules);
+        }
         TableChange::from_invalidation(self.delete_blocks(keys, rules))
+    }
+
+    /// Returns the time up to which ages count. It is that of the newest header at most, so a clock that runs ahead
+    /// expires nothing.
+    fn limit_to_newest(&self, now: Timestamp) -> Timestamp {
+        self.index.iter_blocks().map(|(_, block)| block.retained_from).max().unwrap_or(now).min(now)
+    }
+
+    /// Returns the obsolete headers that the next write deletes. It deletes whole the blocks that have nothing else.
+    fn start_pruning(&mut self, rules: &HeaderRules, now: Timestamp) -> Pruning {
+        let keys = self.unpruned_keys.split_off(self.unpruned_keys.len().saturating_sub(DELETION_BLOCK_COUNT));
+        let (obsolete_until, mut pruning, mut emptied) =
+            (rules.list_obsolete_until(now), Pruning::default(), Vec::new());
+        for (key, block) in keys.into_iter().filter_map(|key| Some((key, &self.index.get_block(key)?.content))) {
+            let bits = select_obsolete_bits(block, &obsolete_until, rules.resolution()) & block.get_header_bits();
+            pruning.until.record_omission(block.collect_kinds(bits), block.latest_at);
+            emptied.extend((bits == block.get_member_bits()).then_some(key));
+            pruning.words.extend((bits != 0 && bits != block.get_member_bits()).then(|| key.to_word(bits)));
+        }
+        self.record_pruning(&pruning.until);
+        self.delete_blocks(emptied, rules);
+        pruning
+    }
+
+    fn record_pruning(&mut self, until: &Omissions) {
+        self.index.insert_obsolete([], until);
+        if let Claims::Robot(marks) = &mut self.claims {
+            iter_obsolete_gaps(until).for_each(|gap| marks.add_gap(gap));
+        }
     }
 
     fn iter_expired(&self, retention_start: Timestamp) -> impl Iterator<Item = (BlockKey, &HeaderBlock)> {
@@ -810,6 +935,7 @@ impl HeaderTable {
         let mut has_deletions = false;
         for key in keys {
             self.retracted.remove_block(*key);
+            self.listed_holdings.record_deletion(&self.index, *key, rules.resolution());
             let Some(block) = self.index.remove_block(*key) else { continue };
             if !is_retracted(*key, &block, rules) {
                 self.claims.record_deletion(&block, &self.scope, rules);
@@ -845,13 +971,14 @@ impl HeaderTable {
             self.was_pending_check = true;
             (LocalWrite::CheckPending { check }, HeaderWrite::ListHeld { aliases })
         } else if std::mem::take(&mut self.needs_update) {
+            let pruning = self.start_pruning(rules, now);
             // A peer may have sent some of them again since they left the index.
             let deletions =
                 self.pending_deletions.split_off(self.pending_deletions.len().saturating_sub(DELETION_BLOCK_COUNT));
-            self.needs_update = !self.pending_deletions.is_empty();
+            self.needs_update = !self.pending_deletions.is_empty() || !self.unpruned_keys.is_empty();
             change.invalidates_requests = self.remove_from_index(&deletions, rules);
             self.has_outdated_gaps |= self.pending.list_deleted_blocks(&self.index, rules);
-            self.build_update(deletions, rules, now)
+            self.build_update(deletions, pruning, rules, now)
         } else if self.copies.needs_listing() {
             let min_captured_at = rules.get_retention_start(now);
             (LocalWrite::ListPayloads, HeaderWrite::ListPayloads { min_captured_at })
@@ -867,9 +994,9 @@ impl HeaderTable {
         {
             let tiles: Vec<_> = std::iter::from_fn(|| self.uncopied_tiles.pop_first()).take(COPY_TILE_COUNT).collect();
             let local = LocalWrite::CopyTiles { tiles: tiles.clone(), omission_count: claims.omission_count() };
-            (local, HeaderWrite::CopyTiles { tiles })
+            (local, HeaderWrite::CopyTiles { tiles, obsolete_until: rules.list_obsolete_until(now) })
         } else if needs_dating {
-            self.build_update(Vec::new(), rules, now)
+            self.build_update(Vec::new(), Pruning::default(), rules, now)
         } else if let Some(aliases) = self.comparison.start_copy(self.has_space_for_history()) {
             let write = HeaderWrite::CopyPayloads { aliases: aliases.clone(), min_captured_at: Timestamp::MIN };
             (LocalWrite::CopyRequested { aliases }, write)
@@ -886,11 +1013,17 @@ impl HeaderTable {
         Some((write, change))
     }
 
-    fn build_update(&self, deletions: Vec<BlockKey>, rules: &HeaderRules, now: Timestamp) -> (LocalWrite, HeaderWrite) {
+    fn build_update(
+        &self,
+        deletions: Vec<BlockKey>,
+        pruning: Pruning,
+        rules: &HeaderRules,
+        now: Timestamp,
+    ) -> (LocalWrite, HeaderWrite) {
         let retraction_hashes = rules.retraction_hashes().to_vec();
         let mut marks = CompletenessMarks {
             marks: Vec::new(),
-            version: COMPLETENESS_VERSION,
+            version: STORED_MARKS_VERSION,
             retraction_hashes,
             kind_hashes: self.kind_hashes.clone(),
             manifest_number: rules.manifest_number(),
@@ -911,7 +1044,13 @@ impl HeaderTable {
             ..StoredState::default()
         };
         if !self.skipped_until.is_empty() {
-            (state.known, state.skipped_until) = (self.index.known().to_encoded(), self.skipped_until.to_encoded());
+            state.known = self.index.add_obsolete(Cow::Borrowed(self.index.known())).to_encoded();
+            state.skipped_until = self.skipped_until.to_encoded();
+        }
+        // A station finds its own again when it copies the history.
+        if !self.index.obsolete().until().is_empty() && !matches!(self.claims, Claims::Station(_)) {
+            state.settled = Some(self.index.collect_settled().to_encoded());
+            state.obsolete_until = self.index.obsolete().until().to_encoded();
         }
         match &self.claims {
             Claims::Station(claims) => state.omissions = claims.omissions().to_encoded(),
@@ -921,8 +1060,9 @@ impl HeaderTable {
             }
             Claims::Satellite(None) => {}
         }
-        let local = LocalWrite::Update { deletions: deletions.clone(), copied: state.copied.clone() };
-        (local, HeaderWrite::Update { deletions, marks, state: state.encode_to_vec().into() })
+        let pruned = pruning.words.clone();
+        let local = LocalWrite::Update { deletions: deletions.clone(), pruning, copied: state.copied.clone() };
+        (local, HeaderWrite::Update { deletions, pruned, marks, state: state.encode_to_vec().into() })
     }
 
     /// Takes the result of the write in progress: `None` if it failed.
@@ -952,11 +1092,16 @@ impl HeaderTable {
             claims.record_write(self.write_started_at);
         }
         match local {
-            LocalWrite::Update { deletions, copied } => {
+            LocalWrite::Update { deletions, pruning, copied } => {
                 self.copies.set_stored_copied(copied);
                 // A batch that was written before this update may have brought deleted blocks back into the index.
-                let has_deletions = self.remove_from_index(&deletions, rules);
+                let has_deletions = self.remove_from_index(&deletions, rules) || !pruning.words.is_empty();
+                // The obsolete aliases may have been cleared meanwhile, and a claim taken without their gaps.
+                self.record_pruning(&pruning.until);
                 let change = self.insert_blocks(written.blocks, rules, now);
+                if !self.is_write_outdated {
+                    self.index.insert_obsolete(pruning.words, &pruning.until);
+                }
                 return TableChange { invalidates_requests: change.invalidates_requests || has_deletions, ..change };
             }
             LocalWrite::CopyPayloads { copy } => {
@@ -993,16 +1138,28 @@ impl HeaderTable {
                 };
                 let keys = self.iter_expired(retention_start).filter(is_archived).map(|(key, _)| key).collect();
                 let has_deletions = self.delete_blocks(keys, rules);
+                self.close_table_gaps();
                 let change = self.insert_blocks(written.blocks, rules, now);
                 return TableChange { invalidates_requests: change.invalidates_requests || has_deletions, ..change };
             }
             LocalWrite::CopyTiles { tiles, omission_count } => {
+                let change = self.insert_blocks(written.blocks, rules, now);
+                let obsolete_words = written.obsolete.iter_streams().flat_map(|(stream, sequences)| {
+                    sequences.iter_words().map(move |(index, bits)| BlockKey { stream, index }.to_word(bits))
+                });
+                let needs_more = !written.uncopied.is_empty() && self.has_space_for_history();
                 if let Claims::Station(claims) = &mut self.claims
-                    && written.omitted_kinds == 0
                     && omission_count == claims.omission_count()
                 {
-                    claims.add_history(tiles, self.pending.gaps(), rules.resolution(), now);
+                    self.index.insert_obsolete(obsolete_words, &Omissions::from_encoded(&written.obsolete_until));
+                    if needs_more {
+                        self.uncopied_tiles.extend(tiles);
+                    } else {
+                        written.uncopied.into_iter().for_each(|gap| claims.record_gap(gap, rules));
+                        claims.add_history(tiles, now);
+                    }
                 }
+                return change;
             }
         }
         self.insert_blocks(written.blocks, rules, now)

@@ -151,9 +151,11 @@ pub fn build_demand(services: &mut Services, intents: &Intents, peer: NodeId, ta
     };
     let forecast = fit_forecast(targets, services.inventory.index(), context.fleet(), limits, context.now);
     services.headers.set_interest(build_header_interest(services, intents, targets));
+    let (history_tiles, history_holdings) = services.headers.build_history_demand(context.now);
     Demand {
         payload_request: encode_payload_request(services, intents),
-        history_tiles: services.headers.list_missing_history().into_iter().map(|tile| tile.0).collect(),
+        history_tiles,
+        history_holdings,
         issued_at: context.now,
         position: services.location.get_position(),
         visited_areas: predictor.list_visited_areas(),

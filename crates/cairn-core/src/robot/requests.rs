@@ -129,14 +129,22 @@ pub fn build_header_interest(services: &Services, intents: &Intents, targets: &[
     let position = services.location.get_position();
     let fleet = context.fleet();
     let own_tile = position.map(|position| Cell::from_position(position, fleet.model.resolution).split().0);
+    let mut listed_tiles = FxHashSet::from_iter(own_tile);
+    let mut list_new_tiles = |index, region: &Region| {
+        Vec::from_iter(list_search_tiles(fleet, index, region).into_iter().filter(|tile| listed_tiles.insert(*tile)))
+    };
     let mut declared_tiles = Vec::from_iter(own_tile);
-    let mut add_region = |index, region: &Region| declared_tiles.extend(list_search_tiles(fleet, index, region));
-    list_occupied_areas(services, intents).iter().for_each(|area| add_region(area.index, &area.region));
+    declared_tiles.extend(
+        list_occupied_areas(services, intents).iter().flat_map(|area| list_new_tiles(area.index, &area.region)),
+    );
     let mut current_intents = Vec::from_iter(intents.iter_current(context.now));
     current_intents.sort_by_key(|intent| intent.expected_at);
-    current_intents.iter().for_each(|intent| add_region(fleet.find_area(&intent.region), &intent.region));
-    let mut listed_tiles = FxHashSet::default();
-    declared_tiles.retain(|tile| listed_tiles.insert(*tile));
+    let mut intent_tiles =
+        current_intents.iter().map(|intent| list_new_tiles(fleet.find_area(&intent.region), &intent.region));
+    // The intent of an area that the robot is in adds no tile.
+    declared_tiles.extend(intent_tiles.find(|tiles| !tiles.is_empty()).unwrap_or_default());
+    let next_tile_count = declared_tiles.len();
+    declared_tiles.extend(intent_tiles.flatten());
     let (mut radius_m, mut area_count) = (context.tuning().header_radius_m, context.tuning().header_area_count);
     if services.headers.is_unsupplied(context.now) {
         (radius_m, area_count) = (radius_m.max(RELAY_RADIUS_M), usize::MAX);
@@ -148,6 +156,7 @@ pub fn build_header_interest(services: &Services, intents: &Intents, targets: &[
         position,
         radius_m,
         declared_tiles,
+        next_tile_count,
         likely_tiles: predicted_tiles.by_ref().take(HISTORY_AREA_COUNT).flatten().collect(),
         predicted_tiles: predicted_tiles.flatten().collect(),
     }

@@ -107,11 +107,12 @@ pub fn build_coverage(
     amounts: &[KindAmounts],
 ) -> AnswerCoverage {
     let now = matches.ranked_at;
-    let tiles: Vec<_> = area.search_region().tiles.keys().copied().collect();
-    let marks = AreaMarks::new(&matches.scan.completeness, &tiles, fleet);
+    let marks = AreaMarks::new(&matches.scan.completeness, area.search_region(), fleet);
     let station_claim = station_claim.map(|(bounds, gaps)| Completeness {
         station: node,
-        since: find_latest_gap(gaps, &tiles, fleet.model.resolution).unwrap_or(UNLIMITED_SINCE).max(bounds.since),
+        since: find_latest_gap(gaps, area.search_region(), fleet.model.resolution)
+            .unwrap_or(UNLIMITED_SINCE)
+            .max(bounds.since),
         through: bounds.through.min(now),
         basis: Some(&bounds.basis),
     });
@@ -119,10 +120,11 @@ pub fn build_coverage(
     for coverage in &matches.ranking.coverage {
         let kind_index = usize::from(coverage.kind.0);
         let (kind, KindAmounts { known, on_board, .. }) = (&fleet.model.kinds[kind_index], amounts[kind_index]);
+        let needed_since = kind.find_needed_since(query_since, now);
         let claim = match fleet.get_role(node) {
             _ if kind.is_distinct && matches.unreadable_kinds.contains(Some(coverage.kind)) => None,
             Some(Role::Station) => station_claim,
-            _ => marks.find_completeness(coverage.kind, query_since),
+            _ => marks.find_completeness(coverage.kind, needed_since),
         };
         queried_amounts.push(amounts[kind_index]);
         has_claims &= claim.is_some();
@@ -142,7 +144,8 @@ pub fn build_coverage(
             complete_station: header_claim.map(|claim| get_node_name(fleet, claim.station)),
             unheard_stations: basis.map(|basis| basis.unheard_stations.iter().map(get_name).collect()),
             complete_delay_s: basis.map(|basis| basis.delay_ms as f64 / 1000.0),
-            lacks_history: kind.is_distinct && claim.is_none_or(|claim| claim.lacks_history(query_since)),
+            lacks_history: kind.is_distinct && claim.is_none_or(|claim| claim.lacks_history(needed_since)),
+            max_history_s: kind.max_history_s,
             known: KnownAmount {
                 observation_count: known.observation_count,
                 size_bytes: known.size_bytes,

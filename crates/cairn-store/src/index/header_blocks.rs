@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, StreamId};
 use cairn_model::fleet::Fleet;
+use cairn_model::gap::Bounds;
 use cairn_model::grid::{Resolution, Tile};
 use cairn_model::header_block::{BlockKey, FALLBACK_KIND, HeaderBlock, HeaderEntry};
 use cairn_model::header_codec::{CompactBlock, Group, Part, Summary};
@@ -32,6 +33,11 @@ struct BlockRow {
     latest_at: Timestamp,
     #[prost(uint32, tag = "6")]
     encoded_bytes: u32,
+    /// Release 0.4.0 leaves out this and `correction_bits`.
+    #[prost(message, optional, tag = "7")]
+    bounds: Option<Bounds>,
+    #[prost(fixed64, tag = "8")]
+    correction_bits: u64,
 }
 
 impl BlockRow {
@@ -43,6 +49,8 @@ impl BlockRow {
             earliest_at: block.earliest_at,
             latest_at: block.latest_at,
             encoded_bytes: block.encoded_bytes,
+            bounds: Some(block.bounds),
+            correction_bits: block.correction_bits,
         }
     }
 
@@ -54,6 +62,8 @@ impl BlockRow {
             earliest_at: self.earliest_at,
             latest_at: self.latest_at,
             encoded_bytes: self.encoded_bytes,
+            bounds: self.bounds.unwrap_or(Bounds::WORLD),
+            correction_bits: self.bounds.map_or(u64::MAX, |_| self.correction_bits),
         }
     }
 }
@@ -183,6 +193,19 @@ pub fn visit_tile_summaries(
     Ok(())
 }
 
+/// `bits` are the members of the parts that `group` has.
+fn insert_group(connection: &Connection, key: BlockKey, bits: u64, group: &Group) -> Result<()> {
+    // An origin may sign the same headers again after a crash. Keeping only groups that add a member bounds them.
+    let (stream, index) = to_columns(key);
+    let mut statement = connection.prepare_cached("SELECT bits FROM header_groups WHERE stream = ? AND block = ?")?;
+    let mut stored = statement.query_map((stream, index), |row| row.get::<_, i64>(0))?;
+    if stored.try_fold(bits.cast_signed(), |new_bits, stored_bits| stored_bits.map(|stored| new_bits & !stored))? != 0 {
+        let mut statement = connection.prepare_cached("INSERT INTO header_groups VALUES (?, ?, ?, ?)")?;
+        statement.execute((stream, index, bits.cast_signed(), group.encode_to_vec()))?;
+    }
+    Ok(())
+}
+
 /// Returns all that the table then has of the block. The caller inserts the rows of the headers themselves.
 pub fn insert_block(
     connection: &Connection,
@@ -196,18 +219,7 @@ pub fn insert_block(
     if insertion.global_bits != 0 {
         block.add_to_zone(insertion.global_bits & block.get_header_bits(), Zone::GLOBAL);
     }
-    for (bits, group) in &insertion.groups {
-        // An origin may sign the same headers again after a crash. Keeping only groups that add a member bounds them.
-        let mut statement =
-            connection.prepare_cached("SELECT bits FROM header_groups WHERE stream = ? AND block = ?")?;
-        let mut stored = statement.query_map((stream, index), |row| row.get::<_, i64>(0))?;
-        if stored.try_fold(bits.cast_signed(), |new_bits, stored_bits| stored_bits.map(|stored| new_bits & !stored))?
-            != 0
-        {
-            let mut statement = connection.prepare_cached("INSERT INTO header_groups VALUES (?, ?, ?, ?)")?;
-            statement.execute((stream, index, bits.cast_signed(), group.encode_to_vec()))?;
-        }
-    }
+    insertion.groups.iter().try_for_each(|(bits, group)| insert_group(connection, key, *bits, group))?;
     let mut added: BTreeMap<Zone, (i64, Vec<&Summary>)> = BTreeMap::new();
     for new in insertion.summaries.iter().filter(|new| block.insert_entry(&new.entry)) {
         let (tile_filter, summaries) = added.entry(new.entry.zone).or_default();
@@ -239,6 +251,29 @@ pub fn delete_block(connection: &Connection, key: BlockKey) -> Result<()> {
     Ok(())
 }
 
+/// Removes the headers of `word` from their block and its groups, and returns the rest of the block. The caller deletes
+/// the rows of the headers themselves, whose envelopes take `encoded_bytes`.
+pub fn prune_block(
+    connection: &Connection,
+    word: AliasWord,
+    encoded_bytes: u32,
+    fleet: &Fleet,
+) -> Result<Option<HeaderBlock>> {
+    let key = BlockKey::from_word(word);
+    let Some(mut block) = find_block(connection, key)? else { return Ok(None) };
+    let (groups, (stream, index)) = (list_groups(connection, key, word.bits)?, to_columns(key));
+    let sql = "DELETE FROM header_groups WHERE stream = ? AND block = ? AND bits & ? != 0";
+    connection.prepare_cached(sql)?.execute((stream, index, word.bits.cast_signed()))?;
+    for mut group in groups {
+        group.set_kinds(&block).map_err(StoreError::from_index_damage)?;
+        let bits = group.retain_parts(key.to_word(!word.bits), fleet).map_err(StoreError::from_index_damage)?;
+        insert_group(connection, key, bits, &group)?;
+    }
+    block.remove_headers(word.bits & block.get_header_bits(), encoded_bytes);
+    write_block(connection, key, &block)?;
+    Ok(Some(block))
+}
+
 /// Makes `header_blocks` list every stored header under the index of its kind, and notes whether `fleet` lacks any.
 pub fn derive_blocks(connection: &Connection, fleet: &Fleet) -> Result<()> {
     let mut indexed_kind_count = None;
@@ -254,7 +289,18 @@ pub fn derive_blocks(connection: &Connection, fleet: &Fleet) -> Result<()> {
             continue;
         };
         let block = blocks.entry(BlockKey::from_alias(alias)).or_default();
-        block.insert_entry(&HeaderEntry { alias, zone, kind, captured_at, is_summary: false, encoded_bytes });
+        // The row does not say either, so the entry counts for all the ground of its zone.
+        let (bounds, is_correction, is_summary) = (Bounds::WORLD, true, false);
+        block.insert_entry(&HeaderEntry {
+            alias,
+            zone,
+            kind,
+            captured_at,
+            bounds,
+            is_correction,
+            is_summary,
+            encoded_bytes,
+        });
         block.set_kind(AliasWord::from_alias(alias).bits, kind);
     }
     connection.execute("UPDATE header_state SET indexed_kind_count = ?", [indexed_kind_count])?;

@@ -10,6 +10,7 @@ use cairn_model::completeness::CompletenessMarks;
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::Fleet;
 use cairn_model::header_block::{BlockKey, HeaderBlock};
+use cairn_model::header_message::AliasWord;
 use cairn_model::header_storage::RestoredHeaders;
 use cairn_model::zone::Zone;
 use prost::Message as _;
@@ -17,7 +18,9 @@ use rusqlite::{Connection, OptionalExtension, params};
 
 use super::correction_zones::add_predecessor_zones;
 use super::corrections::delete_unneeded_successors;
-use super::header_blocks::{BlockInsertion, delete_block, insert_block, list_blocks, update_correction_kinds};
+use super::header_blocks::{
+    BlockInsertion, delete_block, insert_block, list_blocks, prune_block, update_correction_kinds,
+};
 use super::tiles::{Holding, SpatialRows, delete_spatial_rows};
 use super::write::IndexChange;
 use crate::error::{Result, StoreError};
@@ -58,6 +61,7 @@ pub enum HeaderChange {
     },
     Update {
         deletions: Vec<BlockKey>,
+        pruned: Vec<AliasWord>,
         marks: CompletenessMarks,
         state: Bytes,
     },
@@ -78,12 +82,16 @@ pub fn apply_header_change(
                 written.insert(*key, insert_block(index.connection, *key, added, fleet)?);
             }
         }
-        HeaderChange::Update { deletions, marks, state } => {
+        HeaderChange::Update { deletions, pruned, marks, state } => {
             for key in deletions {
-                key.to_word(u64::MAX).iter().try_for_each(|alias| delete_header(index, alias, removals))?;
+                delete_headers(index, key.to_word(u64::MAX), removals)?;
                 delete_block(index.connection, *key)?;
             }
-            if !deletions.is_empty() {
+            for word in pruned {
+                let block = prune_block(index.connection, *word, delete_headers(index, *word, removals)?, fleet)?;
+                written.extend(block.map(|block| (BlockKey::from_word(*word), block)));
+            }
+            if !deletions.is_empty() || !pruned.is_empty() {
                 let deleted = delete_unneeded_successors(index.connection, &fleet.retractions)?;
                 for (arrival, successor) in deleted.successors {
                     removals.record_removal(index.state.generation, || Some(Removal::Successor { arrival, successor }));
@@ -132,16 +140,23 @@ pub fn insert_header(index: &mut IndexChange, rows: &HeaderRows) -> Result<()> {
     rows.spatial_rows.insert(index.connection, Holding::Header, arrival)
 }
 
-fn delete_header(index: &IndexChange, alias: Alias, removals: &RemovalLog) -> Result<()> {
+/// Returns the size of the deleted envelopes.
+fn delete_headers(index: &IndexChange, word: AliasWord, removals: &RemovalLog) -> Result<u32> {
+    word.iter().map(|alias| delete_header(index, alias, removals)).sum()
+}
+
+fn delete_header(index: &IndexChange, alias: Alias, removals: &RemovalLog) -> Result<u32> {
     let connection = index.connection;
     let sql =
         "DELETE FROM headers WHERE stream = ? AND sequence = ? RETURNING arrival, captured_at, all_tiles, envelope";
     let read_row = |row: &rusqlite::Row| <(i64, Timestamp, Vec<u8>, Vec<u8>)>::try_from(row);
     let deleted = connection.prepare_cached(sql)?.query_row((alias.stream.0 as i64, alias.sequence), read_row);
-    let Some((arrival, captured_at, all_tiles, envelope)) = deleted.optional()? else { return Ok(()) };
+    let Some((arrival, captured_at, all_tiles, envelope)) = deleted.optional()? else { return Ok(0) };
+    let encoded_bytes = envelope.len() as u32;
     let removal = Removal::Observation { holding: Holding::Header, arrival, envelope: envelope.into() };
     removals.record_removal(index.state.generation, || Some(removal));
-    delete_spatial_rows(connection, Holding::Header, arrival, captured_at, &all_tiles)
+    delete_spatial_rows(connection, Holding::Header, arrival, captured_at, &all_tiles)?;
+    Ok(encoded_bytes)
 }
 
 /// Returns the encoded envelope of `alias`, if the table has it.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cairn_model::completeness::{CompletenessMark, CompletenessMarks};
 use cairn_model::fleet::Fleet;
+use cairn_model::gap::Bounds;
 use cairn_model::grid::{Cell, Position, Region};
 use cairn_model::header_block::BlockKey;
 use cairn_model::header_codec::{CompactBatch, CompactBlock, GROUPED_HEADER_FORMAT};
@@ -33,7 +34,7 @@ pub fn receive_envelopes<'a>(store: &Store, encoded: impl IntoIterator<Item = &'
 /// Deletes the block of 64 aliases that has `sequence`.
 pub fn delete_header_block(store: &Store, sequence: u32) {
     let (deletions, (marks, state)) = (vec![get_key(sequence)], Default::default());
-    write_headers(store, HeaderWrite::Update { deletions, marks, state });
+    write_headers(store, HeaderWrite::Update { deletions, pruned: Vec::new(), marks, state });
 }
 
 /// Returns a store whose fleet signs groups, and has a kind that is not distinct.
@@ -104,7 +105,10 @@ fn headers_and_marks_survive_a_restart_and_never_count_as_held() {
     let marks = vec![CompletenessMark { through: START, ..Default::default() }];
     let marks = CompletenessMarks { marks, ..Default::default() };
     let deletions = vec![get_key(64)];
-    write_headers(&store, HeaderWrite::Update { deletions, marks: marks.clone(), state: Bytes::from("state") });
+    write_headers(
+        &store,
+        HeaderWrite::Update { deletions, pruned: Vec::new(), marks: marks.clone(), state: Bytes::from("state") },
+    );
     drop(store);
 
     let (store, restored) = disk.restore_store();
@@ -132,7 +136,7 @@ fn the_correction_of_a_distant_scan_enters_the_global_zone_in_any_order_and_trav
             receive_correction(&station);
             receive_sample(&station, &scan).unwrap();
             let (deletions, marks, state) = Default::default();
-            write_headers(&station, HeaderWrite::Update { deletions, marks, state })
+            write_headers(&station, HeaderWrite::Update { deletions, pruned: Vec::new(), marks, state })
         };
         let expected_bits = u64::from(distance_e7 > 1_000_000);
         assert_eq!(select_global_bits(written), expected_bits);
@@ -156,7 +160,7 @@ fn a_correction_of_an_unknown_kind_travels_and_gets_its_kind_from_a_later_manife
     fleet.model.kinds.extend(["terrain_scan", "withdrawal"].map(|name| Kind::new(name, 1.0, 3600.0)));
     relay.set_fleet(Arc::new(fleet));
     let (deletions, marks, state) = Default::default();
-    let written = write_headers(&relay, HeaderWrite::Update { deletions, marks, state });
+    let written = write_headers(&relay, HeaderWrite::Update { deletions, pruned: Vec::new(), marks, state });
     assert_eq!(written.blocks[0].1.kind_bits.last(), Some(&0b10));
 }
 
@@ -170,7 +174,8 @@ fn a_copy_of_history_has_a_correction_whose_id_is_retracted() {
     fleet.retractions.id_prefixes.insert(correction.envelope.id().to_prefix());
     store.set_fleet(Arc::new(fleet));
     [hazard, correction].iter().for_each(|sample| _ = receive_sample(&store, sample).unwrap());
-    let written = write_headers(&store, HeaderWrite::CopyTiles { tiles: vec![get_cell().split().0] });
+    let written =
+        write_headers(&store, HeaderWrite::CopyTiles { tiles: vec![get_cell().split().0], obsolete_until: Vec::new() });
     assert_eq!(written.headers, [get_key(0).to_word(0b11)]);
 }
 
@@ -182,8 +187,66 @@ fn a_copy_of_history_has_the_correction_of_a_header_without_a_payload() {
     let store = disk.open_store();
     receive_envelopes(&store, [&hazard.envelope.as_bytes()[..]]);
     receive_sample(&store, &Sample::with_metadata(64, 100, metadata)).unwrap();
-    let written = write_headers(&store, HeaderWrite::CopyTiles { tiles: vec![get_cell().split().0] });
+    let written =
+        write_headers(&store, HeaderWrite::CopyTiles { tiles: vec![get_cell().split().0], obsolete_until: Vec::new() });
     assert_eq!(written.headers, [get_key(64).to_word(1)]);
+}
+
+/// Returns a store as [`open_store`] does, whose fleet also has notes, with the number of its kinds.
+fn open_store_with_notes(disk: &Disk) -> (Store, usize) {
+    let mut fleet = Fleet { header_format: GROUPED_HEADER_FORMAT, ..Fleet::clone(&create_fleet()) };
+    fleet.model.kinds.push(Kind::new("note", 1.0, 3600.0));
+    let (store, kind_count) = (disk.open_store(), fleet.model.kinds.len());
+    store.set_fleet(Arc::new(fleet));
+    (store, kind_count)
+}
+
+fn create_note(sequence: u32, supersedes: &[&Sample]) -> Sample {
+    let supersedes = supersedes.iter().map(|sample| sample.envelope.id()).collect();
+    Sample::with_metadata(sequence, 100, Metadata { kind: "note".into(), supersedes, ..create_metadata(sequence) })
+}
+
+#[test]
+fn a_copy_of_history_leaves_out_obsolete_notes_but_no_correction() {
+    let (disk, hazard) = (Disk::new(STATION), Sample::new(0, 100));
+    let (store, kind_count) = open_store_with_notes(&disk);
+    let notes = [create_note(1, &[]), create_note(2, &[&hazard]), create_note(3, &[]), create_note(4, &[])];
+    notes.iter().chain([&hazard]).for_each(|sample| _ = receive_sample(&store, sample).unwrap());
+    let mut obsolete_until = vec![i64::MIN; kind_count];
+    obsolete_until[kind_count - 1] = START + 3;
+    let written = write_headers(&store, HeaderWrite::CopyTiles { tiles: vec![get_cell().split().0], obsolete_until });
+    assert_eq!((written.headers, written.obsolete), (vec![get_key(0).to_word(0b10101)], create_set([1, 3])));
+    assert_eq!(Vec::from_iter(written.obsolete_until.iter().map(|entry| entry.since)), [START + 3]);
+    let (_, block) = &written.blocks[0];
+    assert_eq!(block.correction_bits, 0b100);
+    assert_eq!(
+        block.bounds,
+        Bounds::from_footprint(
+            create_metadata(0).position,
+            create_metadata(0).radius_m(),
+            create_fleet().model.resolution
+        )
+    );
+}
+
+#[test]
+fn pruned_headers_leave_their_group_whose_other_members_still_travel() {
+    let disks = [(); 3].map(|()| Disk::new(SATELLITE));
+    let [origin, relay, receiver] = disks.each_ref().map(|disk| open_store_with_notes(disk).0);
+    sign_group(&origin, &[Sample::new(0, 100), create_note(1, &[]), Sample::new(2, 100), create_note(3, &[])]);
+    let (all, notes, holes) = [0b1111, 0b1010, 0b101].map(|bits| get_key(0).to_word(bits)).into();
+    let whole_block = relay_block(&origin, &relay, all).0.blocks[0].1.clone();
+    let (deletions, marks, state) = Default::default();
+    let written = write_headers(&relay, HeaderWrite::Update { deletions, pruned: vec![notes], marks, state });
+    assert!(!relay.read_header_batch(&[notes]).unwrap().is_whole);
+    assert_eq!(relay.find_aliases(create_note(1, &[]).envelope.id()).unwrap(), create_set([]));
+    let received = relay_block(&relay, &receiver, holes).0;
+    assert_eq!(received.headers, [holes]);
+    assert_eq!(written.blocks[0].1.get_allocated_bytes(), received.blocks[0].1.get_allocated_bytes());
+
+    // They can return, as after a manifest that raises `max_history_s`.
+    assert_eq!(relay_block(&origin, &relay, notes).0.blocks[0].1, whole_block);
+    assert_eq!(relay_block(&relay, &receiver, all).0.headers, [all]);
 }
 
 #[test]
@@ -198,7 +261,7 @@ fn a_copied_header_outlives_its_payload() {
     assert_eq!((written.blocks[0].1.summary_bits, written.omitted_kinds.count_ones()), (0b10, 1));
     assert_eq!((written.headers, written.omitted_until), (vec![get_key(0).to_word(0b100)], Some(START)));
 
-    write_headers(&store, HeaderWrite::CopyTiles { tiles: vec![get_cell().split().0] });
+    write_headers(&store, HeaderWrite::CopyTiles { tiles: vec![get_cell().split().0], obsolete_until: Vec::new() });
     delete_aliases(&store, create_set(0..3)).unwrap();
     assert_eq!(list_stored_sequences(&store), [0, 2]);
 }
@@ -354,7 +417,7 @@ fn a_correction_of_any_kind_has_a_header_and_marks_its_predecessor_for_as_long_a
     );
     let count_corrections = || store.find_corrections([original.envelope.id()]).unwrap().len();
     [&original, &correction].into_iter().for_each(|sample| _ = receive_sample(&store, sample).unwrap());
-    write_headers(&store, HeaderWrite::CopyTiles { tiles: vec![get_cell().split().0] });
+    write_headers(&store, HeaderWrite::CopyTiles { tiles: vec![get_cell().split().0], obsolete_until: Vec::new() });
     assert_eq!(list_stored_sequences(&store), [0, 64]);
 
     delete_aliases(&store, create_set(64..65)).unwrap();

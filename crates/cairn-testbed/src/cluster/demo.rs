@@ -58,6 +58,7 @@ pub fn build_demo_scenario() -> Scenario {
             warmup_s,
             cycle_s: CYCLE_S,
             is_overloaded: false,
+            history_s: 0.0,
             model,
         },
         nodes: nodes.collect(),

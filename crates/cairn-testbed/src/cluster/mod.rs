@@ -161,6 +161,8 @@ impl Cluster {
                 scenario.faults[index].kind
             );
         }
+        let history_s = scenario.settings.history_s;
+        anyhow::ensure!(history_s == 0.0, "scenario.toml has history_s {history_s}, which only the simulator plays");
         raise_open_file_limit(OPEN_FILES_PER_NODE * node_count as u64 + 64)?;
         let hosts = match &options.host {
             Some(host) => host.settings.shared.check_scenario(&scenario).and_then(|()| host.resolve_hosts())?,

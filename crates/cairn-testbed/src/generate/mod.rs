@@ -149,6 +149,7 @@ pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario> {
         warmup_s: (duration_s * options.warmup_share).round(),
         cycle_s: orbits.iter().map(Orbit::get_period_s).fold(0.0, f64::max).round(),
         is_overloaded: options.overloaded,
+        history_s: 0.0,
         model,
     };
     let visits = routes.into_iter().flat_map(|route| route.visits).collect();

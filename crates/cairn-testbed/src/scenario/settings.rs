@@ -25,6 +25,8 @@ pub struct Settings {
     pub cycle_s: f64,
     /// States that the links cannot carry all data to every station, so that rule A of promise 5 does not apply.
     pub is_overloaded: bool,
+    /// The simulator repeats the captures for this long before the start, as headers in the stations' archives.
+    pub history_s: f64,
     /// Its kinds are in file order.
     pub model: ValueModel,
 }
@@ -40,6 +42,7 @@ struct SettingsFile {
     cell_resolution: u8,
     cycle_s: Option<f64>,
     is_overloaded: Option<bool>,
+    history_s: Option<f64>,
     kinds: IndexMap<String, KindTable>,
 }
 
@@ -49,8 +52,17 @@ impl Settings {
     }
 
     fn parse(text: &str) -> Result<Self> {
-        let SettingsFile { name, start, duration_s, warmup_s, cell_resolution, cycle_s, is_overloaded, kinds } =
-            toml::from_str(text)?;
+        let SettingsFile {
+            name,
+            start,
+            duration_s,
+            warmup_s,
+            cell_resolution,
+            cycle_s,
+            is_overloaded,
+            history_s,
+            kinds,
+        } = toml::from_str(text)?;
         let start = start.as_str().map_or_else(|| start.to_string(), str::to_owned);
         let Ok(start_time) = start.trim().parse::<jiff::Timestamp>() else {
             bail!("start {start:?} is not a time with a UTC offset, such as \"2027-07-01T00:00:00Z\"");
@@ -60,12 +72,23 @@ impl Settings {
             ensure!((0.001..=MAX_DURATION_S).contains(&value), "{key} {value} is outside 0.001 to {MAX_DURATION_S}");
         }
         ensure!(warmup_s >= 0.0, "warmup_s {warmup_s} is not a non-negative number");
+        let history_s = history_s.unwrap_or(0.0);
+        ensure!(history_s >= 0.0, "history_s {history_s} is not a non-negative number");
         let Ok(resolution) = Resolution::try_from(cell_resolution) else {
             bail!("cell_resolution {cell_resolution} is outside 0 to 15");
         };
         let model = ValueModel { resolution, kinds: validate_kinds(kinds)? };
         let is_overloaded = is_overloaded.unwrap_or(false);
-        Ok(Self { name, start_at: start_time.as_millisecond(), duration_s, warmup_s, cycle_s, is_overloaded, model })
+        Ok(Self {
+            name,
+            start_at: start_time.as_millisecond(),
+            duration_s,
+            warmup_s,
+            cycle_s,
+            is_overloaded,
+            history_s,
+            model,
+        })
     }
 
     pub fn to_toml(&self) -> Result<String> {
@@ -78,6 +101,7 @@ impl Settings {
             cell_resolution: self.model.resolution.into(),
             cycle_s: Some(self.cycle_s),
             is_overloaded: self.is_overloaded.then_some(true),
+            history_s: Some(self.history_s).filter(|history_s| *history_s > 0.0),
             kinds: self.model.kinds.iter().map(to_table).collect(),
         })?)
     }
@@ -85,6 +109,10 @@ impl Settings {
     /// Returns the time that promise 5 allows for replication: two cycles.
     pub fn get_replication_limit_s(&self) -> f64 {
         2.0 * self.cycle_s
+    }
+
+    pub fn get_duration_ms(&self) -> i64 {
+        self.to_timestamp(self.duration_s) - self.start_at
     }
 
     pub fn to_timestamp(&self, time_s: f64) -> Timestamp {

@@ -29,6 +29,9 @@ const THIN_BACKBONE_RATES_BPS: std::ops::Range<u64> = 50_000..200_000;
 /// In this share, one robot also captures more small observations than any node sends as spare copies.
 const LARGE_BACKLOG_PROBABILITY: f64 = 0.03;
 const LARGE_BACKLOG_COUNT: usize = 1500;
+/// In this share, the stations have a history of several retentions, and in half of those the hazards have a `max_history_s`.
+const HISTORY_PROBABILITY: f64 = 0.25;
+const HISTORY_S: std::ops::Range<f64> = 100_000.0..600_000.0;
 /// Exceeds the volume of the longest pass of a robot.
 const LARGE_ITEM_BYTES: u32 = 11_000_000;
 pub const AMPLE_STORAGE_BYTES: u64 = 1 << 38;
@@ -83,6 +86,12 @@ pub fn generate_trial(seed: u64, stressors: &[Stressor]) -> Trial {
     }
     builder.add_faults(satellites[0]);
     add_stressors(&mut builder.scenario, stressors, builder.active_s, &mut builder.random);
+    if scale_random.random_bool(HISTORY_PROBABILITY) {
+        let settings = &mut builder.scenario.settings;
+        settings.history_s = scale_random.random_range(HISTORY_S).round();
+        let max_history_s = scale_random.random_range(HISTORY_S.start..=settings.history_s).round();
+        settings.model.kinds[1].max_history_s = scale_random.random_bool(0.5).then_some(max_history_s);
+    }
     Trial { seed, scenario: builder.scenario }
 }
 
@@ -120,6 +129,7 @@ impl Builder {
                 warmup_s: 0.0,
                 cycle_s,
                 is_overloaded: false,
+                history_s: 0.0,
                 model: ValueModel { resolution: RESOLUTION, kinds: kinds.into() },
             },
             nodes: Vec::new(),

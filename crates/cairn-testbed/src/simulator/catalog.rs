@@ -18,6 +18,23 @@ pub fn get_observation_index(item: &Item) -> u32 {
     item.id_prefix as u32
 }
 
+pub fn create_item(index: u32, row: &Observation, alias: Alias, captured_at: i64, resolution: Resolution) -> Item {
+    Item {
+        alias,
+        // The high half is scrambled so that, as with real ids, the order of prefixes is unrelated to time.
+        id_prefix: u64::from(index.wrapping_mul(0x9E37_79B9)) << 32 | u64::from(index),
+        captured_at,
+        kind: Some(row.kind),
+        is_correction: false,
+        radius_m: row.radius_m,
+        outline: None,
+        importance: row.importance,
+        size_bytes: row.size_bytes,
+        position: row.position,
+        cells: compute_coverage(row.position, row.radius_m.into(), resolution),
+    }
+}
+
 /// Observation indexes by stream and sequence number.
 type StreamIndex = FxHashMap<StreamId, Vec<Option<u32>>>;
 
@@ -42,20 +59,7 @@ impl Catalog {
 
     /// Creates the item of the observation at `index`. Returns `None` if `index` or `alias` already has one.
     pub fn register_item(&self, index: u32, row: &Observation, alias: Alias, captured_at: i64) -> Option<Arc<Item>> {
-        let item = Arc::new(Item {
-            alias,
-            // The high half is scrambled so that, as with real ids, the order of prefixes is unrelated to time.
-            id_prefix: u64::from(index.wrapping_mul(0x9E37_79B9)) << 32 | u64::from(index),
-            captured_at,
-            kind: Some(row.kind),
-            is_correction: false,
-            radius_m: row.radius_m,
-            outline: None,
-            importance: row.importance,
-            size_bytes: row.size_bytes,
-            position: row.position,
-            cells: compute_coverage(row.position, row.radius_m.into(), self.resolution),
-        });
+        let item = Arc::new(create_item(index, row, alias, captured_at, self.resolution));
         self.items[index as usize].set(item.clone()).ok()?;
         for (tile, _) in item.cells.iter_tiles() {
             self.tiles.write().entry(tile).or_default().insert(index);

@@ -4,21 +4,29 @@
 use std::num::{NonZeroU8, NonZeroU16};
 use std::sync::Arc;
 
+use anyhow::Result;
 use bytes::{Buf, BufMut, Bytes};
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, StreamId};
 use cairn_model::completeness::CompletenessMarks;
 use cairn_model::envelope::get_envelope_bytes;
+use cairn_model::gap::Bounds;
 use cairn_model::header_block::{BlockKey, HeaderBlock, HeaderEntry};
 use cairn_model::header_codec::{
     BLOCK_FRAME_BYTES, GROUP_FRAME_BYTES, HeaderEncoder, OMITTED_PART_BYTES, PART_FRAME_BYTES, Summary, SummaryEncoder,
 };
 use cairn_model::header_message::AliasWord;
+use cairn_model::item::Item;
+use cairn_model::observation::{DEFAULT_MEDIA_TYPE, Header, Metadata, convert_importance, convert_radius};
 use cairn_model::record::SIGNATURE_BYTES;
 use cairn_model::value::KindId;
 use cairn_model::zone::Zone;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
+
+use super::catalog::get_observation_index;
+use super::history::split_stream;
+use crate::scenario::Scenario;
 
 /// The length of a row, as the real encoder writes it: first in its part, and after the previous row of its kind.
 #[derive(Clone, Copy)]
@@ -31,6 +39,7 @@ struct RowBytes {
 struct CatalogHeader {
     zone: Zone,
     captured_at: Timestamp,
+    bounds: Bounds,
     observation: u32,
     kind: KindId,
     /// One more than the offset of the first member of the first group in which its origin has signed it.
@@ -75,28 +84,40 @@ pub struct HeaderCatalog {
     origins: Vec<RwLock<FxHashMap<StreamId, StreamHeaders>>>,
     /// By the origin's node index: the versions of each block that some node's index had at the block's last change.
     versions: Vec<Mutex<FxHashMap<BlockKey, Vec<BlockVersion>>>>,
+    /// The time between two repetitions of the [history](super::history).
+    duration_ms: i64,
 }
 
 /// A block with its [`BlockBits::headers`] and [`BlockBits::summaries`].
 type BlockVersion = ([u64; 2], Arc<HeaderBlock>);
 
 impl HeaderCatalog {
-    pub fn new(node_count: usize) -> Self {
+    pub fn new(node_count: usize, duration_ms: i64) -> Self {
         Self {
+            duration_ms,
             origins: (0..node_count).map(|_| RwLock::default()).collect(),
             versions: (0..node_count).map(|_| Mutex::default()).collect(),
         }
     }
 
-    /// `header` is the encoded header of `summary`.
-    pub fn register_header(
-        &self,
-        observation: u32,
-        captured_at: Timestamp,
-        zone: Zone,
-        header: Vec<u8>,
-        summary: Summary,
-    ) {
+    /// Adds the header of `item`, which is that of an observation of `scenario`.
+    pub fn register_item(&self, scenario: &Scenario, item: &Item) -> Result<()> {
+        let observation = get_observation_index(item);
+        let (row, model) = (&scenario.observations[observation as usize], &scenario.settings.model);
+        let metadata = Metadata {
+            source: scenario.get_name(row.robot).into(),
+            captured_at: item.captured_at,
+            kind: model.kinds[usize::from(row.kind.0)].name.clone(),
+            position: row.position,
+            radius_mm: convert_radius(row.radius_m.into(), model.resolution)?,
+            // A client sends the importance as decimal text.
+            importance_e9: convert_importance(row.importance.to_string().parse()?)?,
+            media_type: DEFAULT_MEDIA_TYPE.into(),
+            ..Metadata::default()
+        };
+        let zone = Zone::for_header(row.position, row.radius_m.into(), model.resolution);
+        let header = Header { metadata, size_bytes: row.size_bytes, payload_hash: [0; 32] }.encode()?;
+        let summary = Summary::from_item(item).expect("the catalog's items have a kind");
         let Summary { alias, kind, .. } = summary;
         let mut streams = self.origins[alias.stream.source().index()].write();
         let stream = streams.entry(alias.stream).or_default();
@@ -115,7 +136,8 @@ impl HeaderCatalog {
         stream.headers.resize(stream.headers.len().max(alias.sequence as usize + 1), None);
         stream.headers[alias.sequence as usize] = Some(CatalogHeader {
             zone,
-            captured_at,
+            captured_at: item.captured_at,
+            bounds: Bounds::from_footprint(row.position, row.radius_m.into(), model.resolution),
             observation,
             kind,
             group: None,
@@ -125,19 +147,26 @@ impl HeaderCatalog {
             summary_row: RowBytes { first: first.1, later: later.1 },
         });
         stream.latest.insert(kind, (header, summary));
+        Ok(())
     }
 
     fn visit_word(&self, word: AliasWord, mut visit: impl FnMut(Alias, &CatalogHeader)) {
-        let stream = StreamId(word.stream);
+        let (stream, repetition) = split_stream(StreamId(word.stream)).unwrap_or((StreamId(word.stream), 0));
+        let shift_ms = i64::from(repetition) * self.duration_ms;
         if let Some(StreamHeaders { headers, .. }) = self.origins[stream.source().index()].read().get(&stream) {
             for alias in word.iter() {
-                headers.get(alias.sequence as usize).into_iter().flatten().for_each(|header| visit(alias, header));
+                if let Some(Some(header)) = headers.get(alias.sequence as usize) {
+                    visit(alias, &CatalogHeader { captured_at: header.captured_at - shift_ms, ..*header });
+                }
             }
         }
     }
 
+    /// The history has no observations.
     pub fn visit_observations(&self, word: AliasWord, mut visit: impl FnMut(u32)) {
-        self.visit_word(word, |_, header| visit(header.observation));
+        if split_stream(StreamId(word.stream)).is_none() {
+            self.visit_word(word, |_, header| visit(header.observation));
+        }
     }
 
     /// Notes that the origin has signed the headers of `word` together. It does so before any other node has them as a
@@ -157,8 +186,17 @@ impl HeaderCatalog {
         self.visit_word(key.to_word(stored.headers | stored.summaries), |alias, header| {
             let is_summary = AliasWord::from_alias(alias).bits & stored.summaries != 0;
             let encoded_bytes = if is_summary { header.summary_row.first } else { header.envelope_bytes.get() };
-            let CatalogHeader { zone, kind, captured_at, .. } = *header;
-            block.insert_entry(&HeaderEntry { alias, zone, kind, captured_at, is_summary, encoded_bytes });
+            let (CatalogHeader { zone, kind, captured_at, bounds, .. }, is_correction) = (*header, false);
+            block.insert_entry(&HeaderEntry {
+                alias,
+                zone,
+                kind,
+                captured_at,
+                bounds,
+                is_correction,
+                is_summary,
+                encoded_bytes,
+            });
         });
         block
     }
@@ -265,6 +303,14 @@ impl HeaderTable {
         stored.grouped |= added.grouped;
         stored.summaries = (stored.summaries | added.summaries) & !stored.headers;
         *stored
+    }
+
+    /// Returns what the table then has of the block, if it has that.
+    pub fn remove_bits(&mut self, key: BlockKey, bits: u64) -> Option<BlockBits> {
+        let blocks = self.streams.get_mut(&key.stream)?;
+        let position = find_position(blocks, key).ok()?;
+        blocks[position].1 = blocks[position].1.select_bits(!bits);
+        Some(blocks[position].1)
     }
 
     pub fn apply_update(&mut self, deletions: &[BlockKey], marks: CompletenessMarks, state: Bytes) {

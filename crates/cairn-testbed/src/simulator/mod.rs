@@ -7,6 +7,7 @@ mod connection;
 mod defect;
 mod group;
 mod header_table;
+mod history;
 mod host;
 mod queue;
 mod record_pool;
@@ -32,6 +33,7 @@ use self::catalog::Catalog;
 use self::connection::{Connection, list_connections};
 pub use self::defect::Defect;
 use self::header_table::HeaderCatalog;
+use self::history::PreloadedHistory;
 use self::host::{Host, OperatorView, create_hosts};
 use self::record_pool::RecordPool;
 use self::signer::TagSigner;
@@ -87,7 +89,7 @@ pub fn simulate_with_progress(
     // Inside the pool, the scheduler's many short parallel sections need no handover from another thread.
     let nodes = rayon::scope(|_| -> Result<Vec<NodeSummary>> {
         let mut random = ChaCha8Rng::seed_from_u64(options.seed);
-        let environment = Environment::new(scaled.as_ref().unwrap_or(scenario), options, &mut random);
+        let environment = Environment::new(scaled.as_ref().unwrap_or(scenario), options, &mut random)?;
         let mut hosts = create_hosts(&environment, &mut history.nodes, &mut random);
         scheduler::run_hosts(&mut hosts, &environment.connections, scenario.settings.duration_s, report_progress)?;
         Ok(hosts.into_par_iter().map(Host::into_summary).collect())
@@ -100,6 +102,9 @@ pub fn simulate_with_progress(
         }
     }
     report.figures.insert("simulation".to_owned(), summary::summarize_simulation(scenario, options, &nodes));
+    if scenario.settings.history_s > 0.0 {
+        report.figures.insert("history".to_owned(), history::summarize_checks(scenario, &run));
+    }
     if options.waits_at_entries {
         let waits = nodes.iter().flat_map(|summary| &summary.waits);
         report.figures.insert("progress".to_owned(), summarize_waits(scenario, &run, waits));
@@ -116,28 +121,31 @@ struct Environment<'a> {
     connections: Vec<Connection>,
     catalog: Catalog,
     header_catalog: HeaderCatalog,
+    history: PreloadedHistory,
     record_pool: RecordPool,
     /// By observation: whether a station has ever synced any of it.
     is_at_station: Vec<AtomicBool>,
 }
 
 impl<'a> Environment<'a> {
-    fn new(scenario: &'a Scenario, options: &'a SimulationOptions, random: &mut ChaCha8Rng) -> Self {
+    fn new(scenario: &'a Scenario, options: &'a SimulationOptions, random: &mut ChaCha8Rng) -> Result<Self> {
         let mut fleet = scenario.to_fleet();
         if options.hides_areas {
             fleet.areas = Default::default();
         }
-        Self {
+        let header_catalog = HeaderCatalog::new(scenario.nodes.len(), scenario.settings.get_duration_ms());
+        Ok(Self {
             scenario,
             options,
             catalog: Catalog::new(scenario.nodes.len(), scenario.observations.len(), fleet.model.resolution),
-            header_catalog: HeaderCatalog::new(scenario.nodes.len()),
+            history: PreloadedHistory::new(scenario, &header_catalog)?,
+            header_catalog,
             record_pool: RecordPool::new(),
             is_at_station: scenario.observations.iter().map(|_| AtomicBool::new(false)).collect(),
             fleet: Arc::new(fleet),
             plan: Arc::new(scenario.to_published_plan()),
             connections: list_connections(scenario, random),
-        }
+        })
     }
 
     fn create_store(&self, node: NodeId) -> SimulatedStore<'_> {

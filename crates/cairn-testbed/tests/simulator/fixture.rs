@@ -52,6 +52,7 @@ pub fn build_scenario(observation_count: u32, size_bytes: u32) -> Scenario {
             warmup_s: 0.0,
             cycle_s: 1500.0,
             is_overloaded: false,
+            history_s: 0.0,
             model: ValueModel { resolution: RESOLUTION, kinds },
         },
         nodes: ["scout", "rover", "satellite", "north", "south"].into_iter().zip(roles).map(to_node).collect(),

@@ -55,6 +55,7 @@ pub fn build_scenario(robot_count: usize, satellite_count: usize, station_count:
             warmup_s: 0.0,
             cycle_s: CYCLE_S,
             is_overloaded: false,
+            history_s: 0.0,
             model,
         },
         nodes: nodes.collect(),

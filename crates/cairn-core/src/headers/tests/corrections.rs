@@ -10,7 +10,8 @@ use crate::headers::PayloadSource;
 fn archive_correction(fleet: &mut TestFleet, age_ms: i64) -> Alias {
     let alias = fleet.create_capture(SCOUT, NOTE, 0, age_ms);
     let zone = Zone::for_correction(get_position(0), 0.0, fleet.manifest.model.resolution);
-    fleet.captures.get_mut(&alias).unwrap().entry.zone = zone;
+    let entry = &mut fleet.captures.get_mut(&alias).unwrap().entry;
+    (entry.zone, entry.is_correction) = (zone, true);
     fleet.store_payload(STATION, alias, PayloadSource::Upload);
     alias
 }

@@ -7,10 +7,11 @@ use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::completeness::{AreaMarks, ClaimBounds, Completeness, CompletenessMarks, UNLIMITED_SINCE};
 use cairn_model::fleet::{Fleet, NodeId, Role};
-use cairn_model::grid::{Cell, Position, Resolution, Tile};
+use cairn_model::gap::Bounds;
+use cairn_model::grid::{Cell, Position, Region, Resolution, Tile};
 use cairn_model::header_block::{BlockKey, HeaderBlock, HeaderEntry, get_header_allocated_bytes};
 use cairn_model::header_codec::GROUPED_HEADER_FORMAT;
-use cairn_model::header_message::{AliasWord, EncodedHeaders};
+use cairn_model::header_message::{AliasWord, EncodedHeaders, HeaderBody, HeaderMessage};
 use cairn_model::header_storage::{HeaderQuota, HeaderWrite, RestoredHeaders, WrittenHeaders};
 use cairn_model::item::Item;
 use cairn_model::message::Message;
@@ -18,7 +19,7 @@ use cairn_model::value::{Kind, KindId, ValueModel};
 use cairn_model::zone::Zone;
 
 use crate::driver::Action;
-use crate::headers::{HeaderExchange, HeaderInterest, HeaderSettings, PayloadSource};
+use crate::headers::{DemandedHistory, HeaderExchange, HeaderInterest, HeaderSettings, PayloadSource};
 
 pub const SCOUT: NodeId = NodeId(0);
 pub const ROVER: NodeId = NodeId(1);
@@ -60,9 +61,34 @@ fn create_manifest() -> Fleet {
     }
 }
 
-/// Sites are 110 km apart, so a robot at one has no interest in another.
+/// Adding this to a site moves it 1 km to the east.
+pub const SITE_KILOMETRE: u32 = 100;
+
+/// Sites 0, 1, 2 and so on are 110 km apart, so a robot at one has no interest in another.
 pub fn get_position(site: u32) -> Position {
-    Position::from_degrees(60.0 + f64::from(site), -100.0).unwrap()
+    let lon = -100.0 + 0.018 * f64::from(site / SITE_KILOMETRE);
+    Position::from_degrees(60.0 + f64::from(site % SITE_KILOMETRE), lon).unwrap()
+}
+
+pub fn get_region(site: u32) -> Region {
+    Region::from_iter([Cell::from_position(get_position(site), RESOLUTION)])
+}
+
+fn get_bounds(site: u32) -> Bounds {
+    Bounds::from_footprint(get_position(site), 0.0, RESOLUTION)
+}
+
+/// Removes what release 0.4.0 neither writes nor reads.
+fn remove_newer_fields(message: &mut HeaderMessage) {
+    match &mut message.body {
+        Some(HeaderBody::Request(request)) => {
+            (request.reads_gaps, request.next_ground) = Default::default();
+            request.source_limits.iter_mut().for_each(|limit| limit.next_until = None);
+        }
+        Some(HeaderBody::Batch(batch)) => (batch.obsolete, batch.obsolete_until) = Default::default(),
+        Some(HeaderBody::Claim(claim)) => (claim.gaps, claim.conditional_history) = Default::default(),
+        _ => {}
+    }
 }
 
 pub fn get_tile(site: u32) -> Tile {
@@ -114,6 +140,8 @@ pub struct TestNode {
     pub manifest: Fleet,
     pub clock_offset_ms: i64,
     pub is_catching_up: bool,
+    /// Its requests and its demands have only the fields of release 0.4.0, and it ignores the others in the answers.
+    pub is_previous_release: bool,
     pub has_failing_disk: bool,
     /// Its copies of tiles fail.
     pub has_unreadable_history: bool,
@@ -134,8 +162,15 @@ pub struct TestNode {
 }
 
 impl TestNode {
-    pub fn find_completeness(&self, manifest: &Fleet, site: u32, kind: KindId) -> Option<Completeness<'static>> {
-        let found = AreaMarks::new(&self.marks, &[get_tile(site)], manifest).find_completeness(kind, None)?;
+    pub fn find_completeness(
+        &self,
+        manifest: &Fleet,
+        site: u32,
+        kind: KindId,
+        since: Option<Timestamp>,
+    ) -> Option<Completeness<'static>> {
+        let region = get_region(site);
+        let found = AreaMarks::new(&self.marks, &region, manifest).find_completeness(kind, since)?;
         Some(Completeness { station: found.station, since: found.since, through: found.through, basis: None })
     }
 
@@ -169,6 +204,12 @@ pub struct TestFleet {
     pub traffic: BTreeMap<(NodeId, NodeId), Traffic>,
     /// What each link carries in one second.
     pub link_bytes: usize,
+    /// See [`HeaderExchange::set_history_rate`]. It applies to the stations.
+    pub history_rate: Option<f64>,
+    /// While this is set, the stations keep the `demands` that they have.
+    pub has_delayed_demands: bool,
+    /// By robot: the history of its last demand.
+    demands: [(Vec<u64>, Bytes); 2],
     messages: BTreeMap<(NodeId, NodeId), VecDeque<Bytes>>,
     /// By robot.
     next_aliases: [Alias; ROLES.len()],
@@ -203,6 +244,7 @@ impl TestFleet {
             written_at: START,
             clock_offset_ms: 0,
             is_catching_up: false,
+            is_previous_release: false,
             has_failing_disk: false,
             rejected_alias: None,
             storage_bytes: 1 << 32,
@@ -218,6 +260,9 @@ impl TestFleet {
             traffic: BTreeMap::new(),
             messages: BTreeMap::new(),
             link_bytes: LINK_BYTES,
+            history_rate: None,
+            has_delayed_demands: false,
+            demands: Default::default(),
             next_aliases: std::array::from_fn(|index| Alias {
                 stream: StreamId::new(NodeId(index as u16), 1),
                 sequence: 0,
@@ -242,6 +287,7 @@ impl TestFleet {
             position: Some(get_position(site)),
             radius_m: 20_000.0,
             declared_tiles: declared_site.map(get_tile).into_iter().collect(),
+            next_tile_count: declared_site.iter().count(),
             ..HeaderInterest::default()
         });
     }
@@ -319,7 +365,8 @@ impl TestFleet {
         self.next_aliases[robot.index()].sequence += 1;
         self.now += 1;
         let (zone, captured_at) = (get_zone(site), self.get_clock(robot) - age_ms);
-        let entry = HeaderEntry { alias, zone, kind, captured_at, is_summary: false, encoded_bytes: ENVELOPE_BYTES };
+        let (bounds, is_correction, is_summary, encoded_bytes) = (get_bounds(site), false, false, ENVELOPE_BYTES);
+        let entry = HeaderEntry { alias, zone, kind, captured_at, bounds, is_correction, is_summary, encoded_bytes };
         self.captures.insert(alias, Capture { entry, site, covered_site: site });
         alias
     }
@@ -394,15 +441,31 @@ impl TestFleet {
         }
         for peer in self.list_peers(id) {
             for bytes in std::mem::take(self.messages.get_mut(&(peer, id)).unwrap()) {
-                let Ok(Some(Message::Headers(message))) = Message::parse(bytes) else { panic!("not a header message") };
+                let Ok(Some(Message::Headers(mut message))) = Message::parse(bytes) else {
+                    panic!("not a header message")
+                };
+                let requester = if matches!(message.body, Some(HeaderBody::Request(_))) { peer } else { id };
+                if self.get_node(requester).is_previous_release {
+                    remove_newer_fields(&mut message);
+                }
                 self.get_node(id).exchange.handle_message(peer, message, now).unwrap();
             }
         }
-        // A station learns of this from the robots' demands.
-        let missing_history = [SCOUT, ROVER].map(|robot| self.get_node(robot).exchange.list_missing_history()).concat();
-        let (link_bytes, node, mut actions) = (self.link_bytes, self.get_node(id), Vec::new());
+        let (link_bytes, peers, node, mut actions) =
+            (self.link_bytes, self.list_peers(id), &mut self.nodes[id.index()], Vec::new());
+        if ROLES[id.index()] == Role::Robot && !self.has_delayed_demands {
+            let (tiles, holdings) = node.exchange.build_history_demand(now);
+            self.demands[id.index()] = (tiles, if node.is_previous_release { Bytes::new() } else { holdings });
+        }
+        let demanded = [SCOUT, ROVER].map(|robot| {
+            let (tiles, holdings) = &self.demands[robot.index()];
+            DemandedHistory { robot, tiles, holdings }
+        });
         for peer in node.exchange.poll_history_peers(now) {
-            node.exchange.set_history_tiles(peer, missing_history.clone());
+            node.exchange.set_demanded_history(peer, &demanded);
+        }
+        for peer in peers.into_iter().filter(|_| ROLES[id.index()] == Role::Station) {
+            node.exchange.set_history_rate(peer, self.history_rate);
         }
         node.exchange.set_claims_suspended(node.is_catching_up, now);
         let bounds = ClaimBounds { since: node.claim_since, through: Timestamp::MAX, basis: Default::default() };
@@ -459,7 +522,11 @@ impl TestFleet {
         let get_entry = |alias, is_summary| {
             let Capture { entry, covered_site, .. } = self.captures[&alias];
             let (zone, encoded_bytes) = (get_zone(covered_site), 2 * SUMMARY_ROW_BYTES as u16);
-            if is_summary { HeaderEntry { zone, is_summary, encoded_bytes, ..entry } } else { entry }
+            if is_summary {
+                HeaderEntry { zone, bounds: get_bounds(covered_site), is_summary, encoded_bytes, ..entry }
+            } else {
+                entry
+            }
         };
         let copy_entry =
             |alias| get_entry(alias, !node.manifest.model.is_distinct(Some(self.captures[&alias].entry.kind)));
@@ -481,10 +548,13 @@ impl TestFleet {
                     written.omitted_until = written.omitted_until.max(Some(entry.captured_at));
                 }
             }
-            HeaderWrite::CopyTiles { tiles } => {
+            HeaderWrite::CopyTiles { tiles, obsolete_until } => {
                 let get_site = |alias: &Alias| self.captures[alias].get_item_site(&node.manifest);
                 let in_tiles = node.payloads.iter().filter(|alias| tiles.contains(&get_tile(get_site(alias))));
-                entries.extend(in_tiles.map(copy_entry));
+                let is_needed = |alias: &Alias| {
+                    !written.add_if_obsolete(&self.captures[alias].to_item(&node.manifest), &obsolete_until)
+                };
+                entries.extend(in_tiles.filter(is_needed).map(copy_entry));
             }
             HeaderWrite::ListPayloads { min_captured_at } => {
                 let is_recent = |alias: &Alias| self.captures[alias].entry.captured_at >= min_captured_at;
@@ -493,10 +563,16 @@ impl TestFleet {
                 written.omitted_until = omitted.map(|alias| self.captures[&alias].entry.captured_at).max();
             }
             HeaderWrite::ListHeld { aliases } => written.listed = aliases.intersection(&node.payloads),
-            HeaderWrite::Update { deletions, marks, state } => {
+            HeaderWrite::Update { deletions, pruned, marks, state } => {
                 for key in deletions {
                     node.blocks.remove(&key);
                     key.to_word(u64::MAX).iter().for_each(|alias| _ = node.headers.remove(&alias));
+                }
+                for word in pruned {
+                    let Some(block) = node.blocks.get_mut(&BlockKey::from_word(word)) else { continue };
+                    let deleted_count = word.iter().filter(|alias| node.headers.remove(alias)).count() as u32;
+                    block.remove_headers(word.bits, deleted_count * u32::from(ENVELOPE_BYTES));
+                    written.blocks.push((BlockKey::from_word(word), block.clone().into()));
                 }
                 node.marks = marks;
                 node.state = state;
@@ -517,7 +593,7 @@ impl TestFleet {
 
     /// Returns what a query of `site` on `robot` would say under the newest manifest.
     pub fn find_completeness(&self, robot: NodeId, site: u32, kind: KindId) -> Option<Completeness<'static>> {
-        self.nodes[robot.index()].find_completeness(&self.manifest, site, kind)
+        self.nodes[robot.index()].find_completeness(&self.manifest, site, kind, None)
     }
 
     pub fn has_summary(&self, node: NodeId, alias: Alias) -> bool {

@@ -3,6 +3,7 @@ mod corrections;
 mod floods;
 mod grouping;
 mod harness;
+mod history;
 mod pending;
 mod random_claims;
 mod renumbering;
@@ -118,7 +119,7 @@ fn declared_zones_and_newer_headers_go_first() {
 }
 
 #[test]
-fn an_allowance_limits_the_headers_received_and_withholds_the_claim() {
+fn an_allowance_limits_the_headers_received_and_the_claim_covers_none_of_the_others() {
     let mut fleet = TestFleet::new();
     (0..2000).for_each(|_| _ = fleet.capture_observation(SCOUT, HOLE, 0));
     fleet.run_pass(SCOUT, SATELLITE, 30);
@@ -131,12 +132,14 @@ fn an_allowance_limits_the_headers_received_and_withholds_the_claim() {
         fleet.get_node(ROVER).exchange.set_allowance(SATELLITE, Some(allowance_bytes));
     }
     assert!((40_000..=80_000).contains(&fleet.traffic[&(SATELLITE, ROVER)].total_bytes));
-    assert!(fleet.find_completeness(ROVER, 0, HOLE).is_none());
+    let found = fleet.find_completeness(ROVER, 0, HOLE).unwrap();
+    let mut covered = fleet.captures.values().filter(|capture| capture.entry.captured_at > found.since);
+    assert!(found.lacks_history(None) && covered.all(|capture| fleet.has_header(ROVER, capture.entry.alias)));
 
     fleet.get_node(ROVER).exchange.set_allowance(SATELLITE, None);
     fleet.run_seconds(30);
     assert_eq!(fleet.get_node(ROVER).headers.len(), 2000);
-    assert!(fleet.find_completeness(ROVER, 0, HOLE).is_some());
+    assert!(!fleet.find_completeness(ROVER, 0, HOLE).unwrap().lacks_history(None));
 }
 
 #[test]
@@ -274,7 +277,7 @@ fn an_exhausted_allowance_stops_only_the_headers_outside_declared_ground() {
 }
 
 #[test]
-fn a_likely_area_gets_its_history_once() {
+fn a_likely_area_gets_its_history_once_and_keeps_its_claim() {
     let mut fleet = TestFleet::new();
     let old_hole = fleet.capture_observation(SCOUT, HOLE, 3);
     fleet.now += 30 * DAY_MS;
@@ -285,7 +288,11 @@ fn a_likely_area_gets_its_history_once() {
     assert!(fleet.has_header(ROVER, old_hole));
     assert!(!fleet.find_completeness(ROVER, 3, HOLE).unwrap().lacks_history(None));
     fleet.get_node(ROVER).exchange.set_interest(interest);
-    assert_eq!(fleet.get_node(ROVER).exchange.list_missing_history(), []);
+    fleet.now += 2 * fleet.manifest.cycle_ms;
+    fleet.erase_table(SECOND_SATELLITE);
+    relay_through_station(&mut fleet);
+    assert_eq!(fleet.traffic[&(STATION, SECOND_SATELLITE)].header_count, 0);
+    assert!(!fleet.find_completeness(ROVER, 3, HOLE).unwrap().lacks_history(None));
 }
 
 #[test]

@@ -31,7 +31,7 @@ fn check_history(fleet: &mut TestFleet, station: NodeId, site: u32) -> [bool; 2]
 
 fn has_gap(fleet: &TestFleet, station: NodeId, site: u32) -> bool {
     let gaps = fleet.nodes[station.index()].exchange.gaps();
-    find_latest_gap(gaps, &[get_tile(site)], fleet.manifest.model.resolution).is_some()
+    find_latest_gap(gaps, &get_region(site), fleet.manifest.model.resolution).is_some()
 }
 
 /// Returns 2,000 holes at site 3, of which the station's table has had to delete most. The scout is not heard again.

@@ -15,7 +15,12 @@ use super::harness::*;
 use crate::headers::{HeaderInterest, PayloadSource};
 
 const SEED_COUNT: u64 = 150;
-const SITE_COUNT: u32 = 3;
+/// The seeds that follow also have sites close together, `max_history_s`, delayed demands and nodes of release 0.4.0.
+const SEASON_SEED_COUNT: u64 = 150;
+const SITES: [u32; 3] = [0, 1, 2];
+const SEASON_SITES: [u32; 3] = [0, 2 * SITE_KILOMETRE, 5 * SITE_KILOMETRE];
+/// No robot declares it.
+const UNDECLARED_SITE: u32 = 3;
 const HOUR_MS: i64 = DAY_MS / 24;
 const KINDS: [KindId; 3] = [SCAN, HOLE, NOTE];
 const ROBOTS: [NodeId; 2] = [SCOUT, ROVER];
@@ -47,12 +52,20 @@ impl RandomRun {
         self.seed & 2 != 0
     }
 
+    fn is_season(&self) -> bool {
+        self.seed >= SEED_COUNT
+    }
+
+    fn get_sites(&self) -> [u32; 3] {
+        if self.is_season() { SEASON_SITES } else { SITES }
+    }
+
     fn choose_value<T: Copy>(&mut self, values: &[T]) -> T {
         *values.choose(&mut self.random).unwrap()
     }
 
     fn choose_site(&mut self) -> u32 {
-        self.random.random_range(0..SITE_COUNT)
+        self.get_sites()[self.random.random_range(0..3_u32) as usize]
     }
 
     fn archive_payload(&mut self, alias: Alias) {
@@ -76,7 +89,7 @@ impl RandomRun {
             let (kind, site) = (self.choose_value(&KINDS), self.choose_site());
             let alias = self.fleet.create_capture(robot, kind, site, age_ms);
             if self.random.random_bool(0.3) {
-                self.fleet.captures.get_mut(&alias).unwrap().covered_site = SITE_COUNT;
+                self.fleet.captures.get_mut(&alias).unwrap().covered_site = UNDECLARED_SITE;
             }
             if is_on_robot {
                 self.fleet.store_payload(robot, alias, PayloadSource::Upload);
@@ -86,9 +99,18 @@ impl RandomRun {
     }
 
     fn change_interest(&mut self, robot: NodeId) {
-        let mut list_tiles = |share| (0..SITE_COUNT).filter(|_| self.random.random_bool(share)).map(get_tile).collect();
-        let (declared_tiles, likely_tiles, predicted_tiles) = (list_tiles(0.3), list_tiles(0.1), list_tiles(0.7));
-        let interest = HeaderInterest { declared_tiles, likely_tiles, predicted_tiles, ..HeaderInterest::default() };
+        let sites = self.get_sites();
+        let mut list_tiles =
+            |share| sites.into_iter().filter(|_| self.random.random_bool(share)).map(get_tile).collect();
+        let [declared_tiles, likely_tiles, predicted_tiles]: [Vec<_>; 3] = [0.3, 0.1, 0.7].map(&mut list_tiles);
+        let next_tile_count = declared_tiles.len().min(self.is_season().into());
+        let interest = HeaderInterest {
+            declared_tiles,
+            next_tile_count,
+            likely_tiles,
+            predicted_tiles,
+            ..HeaderInterest::default()
+        };
         self.fleet.get_node(robot).exchange.set_interest(interest);
     }
 
@@ -124,7 +146,48 @@ impl RandomRun {
         (0..12).for_each(|_| self.run_second());
     }
 
+    fn apply_season_step(&mut self) {
+        let [node, peer] = [(); 2].map(|()| self.choose_value(&list_nodes()));
+        let (robot, kind) = (self.choose_value(&ROBOTS), self.choose_value(&KINDS));
+        match self.random.random_range(0..12) {
+            0..3 => {
+                let day_count = self.choose_value(&[None, Some(1.0), Some(2.5), Some(10.0)]);
+                self.fleet.manifest.model.kinds[usize::from(kind.0)].max_history_s =
+                    day_count.map(|count| count * 86_400.0);
+                let nodes = Vec::from_iter(list_nodes().into_iter().filter(|_| self.random.random_bool(0.7)));
+                self.fleet.publish_manifest(nodes);
+            }
+            3 | 4 => self.fleet.has_delayed_demands = self.random.random_bool(0.4),
+            5 => self.fleet.history_rate = self.choose_value(&[None, Some(0.05)]),
+            6 if self.fleet.list_peers(peer).is_empty() => self.fleet.get_node(peer).is_previous_release ^= true,
+            7 if self.fleet.get_node(robot).has_small_table() => {
+                let spare_bytes = self.choose_value(&[0, u64::MAX]);
+                self.fleet.get_node(robot).exchange.set_spare_bytes(spare_bytes);
+            }
+            8 if ROLES[node.index()] != Role::Station => {
+                self.fleet.erase_table(node);
+                self.restart_node(node, 100_000);
+            }
+            // History travels along this route far more often than random links would take it.
+            _ => {
+                let satellite = self.choose_value(&[SATELLITE, SECOND_SATELLITE]);
+                for (sender, receiver) in [(STATION, satellite), (satellite, robot)] {
+                    self.fleet.close_link(sender, receiver);
+                    self.fleet.open_link(sender, receiver);
+                    for _ in 0..12 {
+                        self.run_second();
+                        self.check_claims();
+                    }
+                    self.fleet.close_link(sender, receiver);
+                }
+            }
+        }
+    }
+
     fn apply_step(&mut self) {
+        if self.is_season() && self.random.random_bool(0.15) {
+            return self.apply_season_step();
+        }
         let [node, peer] = [(); 2].map(|()| self.choose_value(&list_nodes()));
         let (robot, station) = (self.choose_value(&ROBOTS), self.choose_value(&STATIONS));
         match self.random.random_range(0..100) {
@@ -176,11 +239,14 @@ impl RandomRun {
         }
     }
 
-    fn check_claim(&mut self, robot: NodeId, site: u32, kind: KindId) {
+    /// Checks the statement that a query with `since` gets.
+    fn check_claim(&mut self, robot: NodeId, site: u32, kind: KindId, since: Option<Timestamp>) {
         let (seed, fleet, node) = (self.seed, &self.fleet, &self.fleet.nodes[robot.index()]);
         // No node can detect a lead that every clock on the claim's path still shares.
         let is_checked = node.clock_offset_ms <= 0 && node.manifest.model.is_distinct(Some(kind));
-        let Some(found) = node.find_completeness(&node.manifest, site, kind).filter(|_| is_checked) else { return };
+        let Some(found) = node.find_completeness(&node.manifest, site, kind, since).filter(|_| is_checked) else {
+            return;
+        };
         let written_at = fleet.nodes[found.station.index()].written_at;
         assert!(found.through <= written_at, "seed {seed}: {found:?} is later than the last write at {written_at}");
         let (start, time) = ((found.station, Timestamp::MIN), (found.station, found.through));
@@ -197,8 +263,9 @@ impl RandomRun {
     }
 
     fn check_claims(&mut self) {
-        for (robot, site) in ROBOTS.into_iter().flat_map(|robot| (0..SITE_COUNT).map(move |site| (robot, site))) {
-            KINDS.into_iter().for_each(|kind| self.check_claim(robot, site, kind));
+        let (sites, has_since) = (self.get_sites(), self.is_season() && self.random.random_bool(0.5));
+        for (robot, site) in ROBOTS.into_iter().flat_map(|robot| sites.map(|site| (robot, site))) {
+            KINDS.into_iter().for_each(|kind| self.check_claim(robot, site, kind, has_since.then_some(self.fleet.now)));
         }
     }
 
@@ -209,6 +276,8 @@ impl RandomRun {
             let node = self.fleet.get_node(id);
             (node.clock_offset_ms, node.has_failing_disk, node.has_hung_disk) = (0, false, false);
         }
+        (self.fleet.has_delayed_demands, self.fleet.history_rate) = (false, None);
+        self.fleet.nodes.iter_mut().for_each(|node| node.is_previous_release = false);
         (0..12).for_each(|_| self.run_second());
         for id in list_nodes() {
             if self.fleet.get_node(id).has_small_table() {
@@ -234,8 +303,9 @@ impl RandomRun {
         }
         self.check_claims();
         for kind in KINDS {
-            let found = self.fleet.find_completeness(ROVER, site, kind);
-            let is_fresh = found.is_some_and(|it| !it.lacks_history(None) && it.through > self.fleet.now - 90_000);
+            let since = self.fleet.manifest.model.kinds[usize::from(kind.0)].find_needed_since(None, self.fleet.now);
+            let found = self.fleet.nodes[ROVER.index()].find_completeness(&self.fleet.manifest, site, kind, since);
+            let is_fresh = found.is_some_and(|it| !it.lacks_history(since) && it.through > self.fleet.now - 90_000);
             assert!(is_fresh, "seed {}: {kind:?} has {found:?} at {}", self.seed, self.fleet.now);
         }
     }
@@ -243,8 +313,23 @@ impl RandomRun {
 
 #[test]
 fn claims_are_true_under_random_events_and_return_afterwards() {
+    check_seeds(0..SEED_COUNT);
+}
+
+#[test]
+fn claims_with_gaps_and_conditions_are_true_under_random_events_and_return_afterwards() {
+    check_seeds(SEED_COUNT..SEED_COUNT + SEASON_SEED_COUNT);
+}
+
+#[test]
+#[ignore = "takes about 10 minutes"]
+fn claims_with_gaps_and_conditions_are_true_for_many_more_seeds() {
+    check_seeds(1000..6000);
+}
+
+fn check_seeds(seeds: std::ops::Range<u64>) {
     let mut covered_counts = [0; 2];
-    for seed in 0..SEED_COUNT {
+    for seed in seeds {
         let mut run = RandomRun::new(seed);
         for _ in 0..300 {
             if run.random.random_bool(0.6) {

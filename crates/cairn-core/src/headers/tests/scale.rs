@@ -32,6 +32,7 @@ fn with_ten_million_items_a_request_is_small_and_only_the_difference_is_queued()
                 earliest_at: START,
                 latest_at: START,
                 encoded_bytes: 32 * 200,
+                ..HeaderBlock::default()
             };
             index.insert_block(
                 BlockKey { stream: StreamId::new(NodeId(node), 1), index: block_index },
@@ -47,11 +48,12 @@ fn with_ten_million_items_a_request_is_small_and_only_the_difference_is_queued()
 
     let missing = Alias { stream: StreamId::new(NodeId(7), 1), sequence: 1000 };
     known.remove(missing);
-    let limits = AgeLimits { speculative_until: None, by_source: Default::default(), by_kind: Vec::new() };
+    let limits = AgeLimits::default();
     let (aliases, scope) = (PeerAliases::Known(known), Scope::default());
     let mut queue = HeaderQueue::new(
         &index,
         PeerRequest {
+            peer: NodeId(STREAM_COUNT),
             aliases,
             global_aliases: None,
             scope,
@@ -60,6 +62,8 @@ fn with_ten_million_items_a_request_is_small_and_only_the_difference_is_queued()
             distinct_kinds,
             all_kinds: distinct_kinds,
             resolution: Resolution::Ten,
+            reads_gaps: true,
+            demands: Vec::new(),
         },
     );
     assert_eq!(queue.pop_batch(&index, usize::MAX).aliases, [AliasWord::from_alias(missing)]);

@@ -54,7 +54,7 @@ impl Host<'_> {
         let captured_at = self.environment.scenario.settings.to_timestamp(row.time_s);
         let item = (self.environment.catalog.register_item(request as u32, row, alias, captured_at))
             .with_context(|| format!("alias {alias} or request {request} was admitted twice"))?;
-        self.register_header(&item)?;
+        self.environment.header_catalog.register_item(self.environment.scenario, &item)?;
         self.start_disk_operation(DiskOperation::Put(item));
         Ok(())
     }
@@ -93,6 +93,15 @@ impl Host<'_> {
         }
         let headers = self.list_pending_headers(region, &observations);
         let completeness = self.list_completeness(region);
+        if self.lacks_claimed_history(region, &completeness) {
+            let (time_s, node) = (self.now_s, self.id);
+            self.recorder.record_mismatch(Mismatch {
+                time_s,
+                node,
+                observation: None,
+                kind: MismatchKind::FalseCompleteness,
+            });
+        }
         let estimated_recall = self.estimate_recall(region, &candidates);
         let answer = Answer { visit, latency_ms: None, observations, headers, completeness, estimated_recall };
         self.recorder.record_answer(answer);

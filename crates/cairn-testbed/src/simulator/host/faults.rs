@@ -123,6 +123,9 @@ impl Host<'_> {
             self.pass_event(Event::PlanChanged { plan });
         }
         if self.node.is_none() {
+            if self.now_s == 0.0 {
+                self.preload_headers();
+            }
             let config = self.environment.create_config(self.id, &self.view, self.random.random(), self.signer.clone());
             let mut restored = self.store.restore_state(self.role != Role::Station);
             restored.headers = self.restore_headers();

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use cairn_core::driver::Event;
 use cairn_model::Timestamp;
 use cairn_model::completeness::AreaMarks;
-use cairn_model::fleet::NodeId;
+use cairn_model::fleet::{NodeId, Role};
 use cairn_model::grid::{CellMask, Region};
 use cairn_model::header_block::BlockKey;
 use cairn_model::header_codec::{GROUPED_HEADER_FORMAT, Summary};
@@ -16,10 +16,8 @@ use cairn_model::header_message::{AliasWord, EncodedHeaders, HeaderMessage};
 use cairn_model::header_storage::{HeaderWrite, RestoredHeaders, WrittenHeaders};
 use cairn_model::item::Item;
 use cairn_model::known_coverage::{KnownCoverage, UploadGap, estimate_recall};
-use cairn_model::observation::{DEFAULT_MEDIA_TYPE, Header, Metadata, convert_importance, convert_radius};
 use cairn_model::ranking::Query;
 use cairn_model::value::{KindId, KindSet};
-use cairn_model::zone::Zone;
 
 use super::Host;
 use super::disk::DiskOperation;
@@ -27,6 +25,7 @@ use crate::run::{HeaderArrival, StatedCompleteness};
 use crate::simulator::Defect;
 use crate::simulator::catalog::get_observation_index;
 use crate::simulator::header_table::{BlockBits, append_block, decode_blocks};
+use crate::simulator::history::PreloadedHistory;
 
 /// A header write, with the contact and time of its arrival if it is a batch.
 pub struct HeaderOperation {
@@ -35,27 +34,20 @@ pub struct HeaderOperation {
     arrival: Option<(u32, f64)>,
 }
 
-impl Host<'_> {
-    /// Adds the header of a put to the run's catalog.
-    pub(super) fn register_header(&self, item: &Item) -> Result<()> {
-        let (scenario, observation) = (self.environment.scenario, get_observation_index(item));
-        let (row, model) = (&scenario.observations[observation as usize], &scenario.settings.model);
-        let metadata = Metadata {
-            source: scenario.get_name(row.robot).into(),
-            captured_at: item.captured_at,
-            kind: model.kinds[usize::from(row.kind.0)].name.clone(),
-            position: row.position,
-            radius_mm: convert_radius(row.radius_m.into(), model.resolution)?,
-            // A client sends the importance as decimal text.
-            importance_e9: convert_importance(row.importance.to_string().parse()?)?,
-            media_type: DEFAULT_MEDIA_TYPE.into(),
-            ..Metadata::default()
-        };
-        let zone = Zone::for_header(row.position, row.radius_m.into(), model.resolution);
-        let header = Header { metadata, size_bytes: row.size_bytes, payload_hash: [0; 32] }.encode()?;
-        let summary = Summary::from_item(item).expect("the catalog's items have a kind");
-        self.environment.header_catalog.register_header(observation, item.captured_at, zone, header, summary);
-        Ok(())
+impl<'a> Host<'a> {
+    fn get_archived_history(&self) -> Option<&'a PreloadedHistory> {
+        Some(&self.environment.history).filter(|history| self.role == Role::Station && !history.is_empty())
+    }
+
+    /// Gives a new station or satellite the headers of the history that are within the retention.
+    pub(super) fn preload_headers(&mut self) {
+        let history = &self.environment.history;
+        if self.role != Role::Robot && !history.is_empty() {
+            let kinds = self.view.get_fleet().model.kinds.iter().filter(|kind| kind.is_distinct);
+            let retention_ms = (kinds.map(|kind| kind.max_age_s).fold(0.0, f64::max) * 1000.0) as i64;
+            let (recent, _) = history.split_aliases(self.clock.saturating_sub(retention_ms));
+            self.copy_headers(history.iter_aliases(&recent), Timestamp::MIN, &[]);
+        }
     }
 
     pub(super) fn send_headers(&mut self, peer: NodeId, aliases: Vec<AliasWord>, message: HeaderMessage) -> Result<()> {
@@ -93,26 +85,41 @@ impl Host<'_> {
             }
             HeaderWrite::CopyPayloads { .. } | HeaderWrite::CopyTiles { .. } if self.faults.has_read_errors => None,
             HeaderWrite::CopyPayloads { aliases, min_captured_at } => {
-                Some(self.copy_headers(&self.store.load_items(&aliases), min_captured_at))
+                let items = self.store.load_items(&aliases).into_iter().map(Arc::unwrap_or_clone);
+                let history =
+                    self.get_archived_history().into_iter().flat_map(|history| history.iter_aliases(&aliases));
+                Some(self.copy_headers(items.chain(history), min_captured_at, &[]))
             }
-            HeaderWrite::CopyTiles { tiles } => {
+            HeaderWrite::CopyTiles { tiles, obsolete_until } => {
                 let region = Region { tiles: tiles.into_iter().map(|tile| (tile, CellMask::FULL)).collect() };
-                Some(self.copy_headers(&self.store.find_items(&region), Timestamp::MIN))
+                let items = self.store.find_items(&region).into_iter().map(Arc::unwrap_or_clone);
+                let history = self.get_archived_history().into_iter().flat_map(|history| history.iter_region(&region));
+                Some(self.copy_headers(items.chain(history), Timestamp::MIN, &obsolete_until))
             }
             HeaderWrite::ListPayloads { min_captured_at } => (!self.faults.has_read_errors).then(|| {
-                let listed = self.store.list_recent_aliases(min_captured_at);
+                let mut listed = self.store.list_recent_aliases(min_captured_at);
                 let omitted =
                     self.store.load_items(&self.store.list_recent_aliases(Timestamp::MIN).difference(&listed));
-                let omitted_until = omitted.iter().map(|item| item.captured_at).max();
+                let history = self.get_archived_history().map(|history| history.split_aliases(min_captured_at));
+                let (recent, old_until) = history.unwrap_or_default();
+                listed.insert_all(&recent);
+                let omitted_until = omitted.iter().map(|item| item.captured_at).max().max(old_until);
                 WrittenHeaders { listed, omitted_until, ..Default::default() }
             }),
             HeaderWrite::ListHeld { aliases } => (!self.faults.has_read_errors).then(|| {
-                let listed = self.store.load_items(&aliases).iter().map(|item| item.alias).collect();
+                let history = self.get_archived_history().map(|history| history.split_aliases(Timestamp::MIN));
+                let mut listed = history.unwrap_or_default().0.intersection(&aliases);
+                listed.extend(self.store.load_items(&aliases).iter().map(|item| item.alias));
                 WrittenHeaders { listed, ..Default::default() }
             }),
-            HeaderWrite::Update { deletions, marks, state } => {
-                self.store.headers_mut().apply_update(&deletions, marks, state);
-                Some(WrittenHeaders::default())
+            HeaderWrite::Update { deletions, pruned, marks, state } => {
+                let (table, catalog) = (self.store.headers_mut(), &self.environment.header_catalog);
+                table.apply_update(&deletions, marks, state);
+                let blocks = pruned.into_iter().filter_map(|word| {
+                    let key = BlockKey::from_word(word);
+                    Some((key, catalog.intern_block(key, table.remove_bits(key, word.bits)?)))
+                });
+                Some(WrittenHeaders { blocks: blocks.collect(), ..Default::default() })
             }
         };
         Event::HeadersWritten { id, result }
@@ -151,12 +158,17 @@ impl Host<'_> {
         written
     }
 
-    fn copy_headers(&mut self, items: &[Arc<Item>], min_captured_at: Timestamp) -> WrittenHeaders {
+    fn copy_headers(
+        &mut self,
+        items: impl Iterator<Item = Item>,
+        min_captured_at: Timestamp,
+        obsolete_until: &[Timestamp],
+    ) -> WrittenHeaders {
         let (fleet, kinds) = (self.view.get_fleet().clone(), self.collect_kinds());
         let (mut written, mut blocks) = (WrittenHeaders::default(), BTreeMap::<_, BlockBits>::new());
         for item in items {
-            let kind = self.environment.scenario.observations[get_observation_index(item) as usize].kind;
-            if !kinds.contains(Some(kind)) {
+            let kind = self.environment.scenario.observations[get_observation_index(&item) as usize].kind;
+            if !kinds.contains(Some(kind)) || written.add_if_obsolete(&item, obsolete_until) {
                 continue;
             }
             let (added, bit) =
@@ -197,9 +209,21 @@ impl Host<'_> {
             .select_bits(AliasWord::from_alias(item.alias).bits)
     }
 
-    fn find_area_marks(&self, region: &Region) -> AreaMarks<'_> {
-        let tiles: Vec<_> = region.tiles.keys().copied().collect();
-        AreaMarks::new(self.store.headers().marks(), &tiles, self.view.get_fleet())
+    fn find_area_marks<'r>(&'r self, region: &'r Region) -> AreaMarks<'r> {
+        AreaMarks::new(self.store.headers().marks(), region, self.view.get_fleet())
+    }
+
+    /// Returns whether one of `statements` covers a header of the history that the table lacks.
+    pub(super) fn lacks_claimed_history(&self, region: &Region, statements: &[StatedCompleteness]) -> bool {
+        let (settings, fleet) = (&self.environment.scenario.settings, self.view.get_fleet());
+        let find_since =
+            |name: &str| statements.iter().find(|it| it.kind == name).map(|it| settings.to_timestamp(it.since_s));
+        let since_by_kind = Vec::from_iter(settings.model.kinds.iter().map(|kind| find_since(&kind.name)));
+        self.environment.history.iter_region(region).any(|item| {
+            item.kind.and_then(|kind| since_by_kind[usize::from(kind.0)]).is_some_and(|since| item.captured_at > since)
+                && !fleet.retractions.contains(&item)
+                && self.find_header_bits(&item).headers == 0
+        })
     }
 
     /// `held` are the payloads on board that cover a cell of `region`.
@@ -251,7 +275,7 @@ impl Host<'_> {
         let to_seconds = |time: Timestamp| (time - scenario.settings.start_at) as f64 / 1000.0;
         let is_overstated = self.environment.options.defect == Some(Defect::OverstateCompleteness);
         let statements = (0..).zip(&model.kinds).filter(|(_, kind)| kind.is_distinct).filter_map(|(index, kind)| {
-            let found = marks.find_completeness(KindId(index), None)?;
+            let found = marks.find_completeness(KindId(index), kind.find_needed_since(None, self.clock))?;
             Some(StatedCompleteness {
                 kind: kind.name.clone(),
                 station: scenario.get_name(found.station).to_owned(),
