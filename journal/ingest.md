@@ -58,15 +58,18 @@ Flat tiles are the dangerous failure: they make ground passable, and hide older 
 | Input | Now |
 | --- | --- |
 | One unlabelled band of floats or signed integers, such as NDVI, slope or a mask | An error that asks for `is_elevation`. Only a description that is a name of elevation, as a whole, needs none; "elevation change" does. |
-| An index or mask in a directory with `--is-elevation true` | An error if all sampled values are from -1 to 1. A slope raster cannot be told from low ground, so there the option is believed. |
+| An index or mask in a directory with `--is-elevation true` | An error if all sampled values are from -1 to 1. A slope raster cannot be told from low ground, so there only its file name can overrule the option. |
 | A border of zeros in a raster without a nodata value | Unknown |
 | A cloud whose heights are above ground | It is stored without tiles, with a warning, if over half of its surface is within 0.25 m of 0 |
 
 The first idea was to accept a unit of length or a vertical coordinate system as proof. A thaw depth has that unit, and a derived raster usually keeps its source's system, from which GDAL reports the unit.
 The cost is that most real elevation models, which have no description, need the option or a sidecar. A cloud's spool is read once more.
 
-Found by reading and left, with a line in the manual: a newer coarse raster hides finer tiles, and a lake that a raster has filled in is flat.
+terrain-map.md has two more: a newer coarse raster hid finer tiles, and a lake that a raster has filled in is flat.
 
 ## Speed
 
 The triangulation is 60% of a small cloud's 0.8 s, and Qhull two thirds of that. Locating cells without SciPy could save at most 0.15 s, so it was left.
+
+Three ingests on three cores took 20 CPU seconds for a cloud of 0.9 MB, against about 1. SciPy calls LAPACK once per triangle, and OpenBLAS's idle threads spin between the calls; on 32 cores the process had 63 threads.
+The commands now set `OPENBLAS_NUM_THREADS` before their imports. The library leaves it to its caller.

@@ -214,6 +214,14 @@ def test_missing_kind_gets_advice_that_works(fleet, files, tmp_path):
     assert tomllib.loads(kinds_path.read_text())["kinds"]["photo"]["distinct"] is False
 
 
+def test_ingest_starts_no_threads_for_linear_algebra(fleet, files):
+    write_raster(files / "a.tif", np.zeros((20, 20)))
+    fleet.create()
+    with fleet.start_node("rover") as client, fleet.start_watch(*TIME_OPTION) as watch:
+        wait_until(lambda: list_headers(client))
+        assert len(list(Path(f"/proc/{watch.pid}/task").iterdir())) <= 2
+
+
 def test_watch_waits_for_the_writer_the_sidecar_and_the_node(fleet, files):
     fleet.create()
     content = write_photo(fleet.directory / "whole.jpg").read_bytes()
