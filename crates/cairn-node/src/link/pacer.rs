@@ -131,27 +131,46 @@ impl Pacer {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::link::profile::BeamSide;
     use crate::link::profile::tests::{CONTACT, build_profile};
+
+    /// Returns the wire bytes of a sender that always has data.
+    fn send_bursts(pacer: &mut Pacer, mut now: Instant, mut stats: ConnectionStats, duration_ms: u32) -> f64 {
+        for _ in 0..duration_ms {
+            now += Duration::from_millis(1);
+            if pacer.compute_delay(now, stats).is_zero() {
+                let packet_count = pacer.get_burst_bytes().div_ceil(1472) as u64;
+                pacer.record_write(now, pacer.get_burst_bytes());
+                stats.udp_tx.datagrams += packet_count;
+                stats.udp_tx.bytes += packet_count * 1472;
+            }
+        }
+        stats.udp_tx.datagrams as f64 * PACKET_BYTES
+    }
 
     #[test]
     fn wire_bytes_keep_to_the_rate() {
         for link_rate in [25_000.0, 250_000.0] {
-            let mut now = Instant::now();
+            let now = Instant::now();
             let mut stats = ConnectionStats::default();
             stats.path.current_mtu = 1472;
             let mut pacer = Pacer::new(build_profile(CONTACT), true, now, stats);
             pacer.set_link_rate(link_rate);
-            for _ in 0..60_000 {
-                now += Duration::from_millis(1);
-                if pacer.compute_delay(now, stats).is_zero() {
-                    let packet_count = pacer.get_burst_bytes().div_ceil(1472) as u64;
-                    pacer.record_write(now, pacer.get_burst_bytes());
-                    stats.udp_tx.datagrams += packet_count;
-                    stats.udp_tx.bytes += packet_count * 1472;
-                }
-            }
-            let share = stats.udp_tx.datagrams as f64 * PACKET_BYTES / 60.0 / link_rate;
+            let share = send_bursts(&mut pacer, now, stats, 60_000) / 60.0 / link_rate;
             assert!((0.996..1.002).contains(&share), "share {share} at link_rate {link_rate}");
+        }
+    }
+
+    #[test]
+    fn link_on_a_beam_spends_only_the_rate_that_it_has_saved() {
+        for (idle_s, expected_bytes) in [(0, 250e3), (1, 500e3), (60, 750e3)] {
+            let (mut now, mut stats) = (Instant::now(), ConnectionStats::default());
+            stats.path.current_mtu = 1472;
+            let mut pacer = Pacer::new(build_profile(CONTACT).with_beam(BeamSide::Own(1e6)), false, now, stats);
+            pacer.set_link_rate(1e6);
+            now += Duration::from_secs(idle_s);
+            let share = send_bursts(&mut pacer, now, stats, 1000) / expected_bytes;
+            assert!((0.95..1.05).contains(&share), "share {share} after idle_s {idle_s}");
         }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Contacts are long and the tests wait for outcomes, so a busy machine makes them slower but does not fail them.
 
+mod beam;
 mod conditions;
 mod dialing;
 mod discovery;

@@ -11,7 +11,7 @@ use cairn_model::Timestamp;
 use cairn_model::fleet::{Area, NodeId, Role};
 use cairn_model::grid::{Position, Resolution};
 use cairn_model::observation::{DEFAULT_MEDIA_TYPE, Metadata};
-use cairn_model::plan::Contact;
+use cairn_model::plan::{Beams, Contact};
 use cairn_model::value::{Kind, ValueModel};
 use cairn_node::config::Config;
 use cairn_node::emulation::{ClockSetting, EmulationConfig, get_real_time_us};
@@ -19,7 +19,7 @@ use cairn_node::event_log::{NodeEvent, read_events};
 use cairn_node::fleet::{Bundle, CONFIG_FILE, FleetSettings};
 use cairn_node::{Daemon, NodeError, NodeHandle, PutOutcome};
 use cairn_operator::{Enrolment, Operator};
-use cairn_testbed::emulator::{Emulator, ScenarioClock};
+use cairn_testbed::emulator::{Emulator, HostList, ScenarioClock};
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
@@ -59,6 +59,12 @@ pub struct Network {
 impl Network {
     /// Enrols one node per role and storage size, and publishes `contacts`, which the emulator follows.
     pub fn create(nodes: &[(Role, u64)], contacts: &[Contact], speed: f64) -> Self {
+        Self::create_with_beams(nodes, contacts, Beams::new(), speed)
+    }
+
+    pub fn create_with_beams(nodes: &[(Role, u64)], contacts: &[Contact], beams: Beams, speed: f64) -> Self {
+        let find_beam =
+            |sender, receiver: NodeId| beams.get(&sender).copied().filter(|_| nodes[receiver.index()].0 == Role::Robot);
         let directory = tempfile::tempdir().unwrap();
         let kinds = vec![Kind::new(KIND, 1.0, 86_400.0)];
         let valley = geo::Rect::new((-150.3, 68.0), (-150.0, 68.1)).to_polygon().into();
@@ -70,7 +76,7 @@ impl Network {
         };
         let mut network = Self {
             operator: Operator::create(&directory.path().join("fleet"), settings).unwrap(),
-            emulator: Emulator::bind(nodes.len(), contacts, 1.0, 1).unwrap(),
+            emulator: Emulator::bind_host(HostList::default(), nodes.len(), contacts, find_beam, 1.0, 1).unwrap(),
             speed,
             setting: ClockSetting { scenario_start: START, real_start_us: None, offset_ms: 0 },
             node_count: nodes.len() as u16,
@@ -89,7 +95,7 @@ impl Network {
         });
         let enrolments = enrolments.collect();
         network.operator.add_nodes(enrolments).unwrap();
-        network.operator.set_plan(contacts).unwrap();
+        network.operator.set_plan_with_beams(contacts, beams).unwrap();
         network
     }
 
