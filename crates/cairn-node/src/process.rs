@@ -55,8 +55,13 @@ pub fn run_process(bundle_directory: &Path, exits_on_stdin_close: bool) -> Resul
     #[cfg(target_os = "linux")]
     let _ = rustix::thread::disable_transparent_huge_pages(true);
     let bundle = Bundle::load(bundle_directory)?;
-    if bundle.assembler.get_fleet().get_role(bundle.id) == Some(Role::Robot) {
-        mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, ROBOT_KEPT_ALLOCATION_KIB);
+    match bundle.assembler.get_fleet().get_role(bundle.id) {
+        Some(Role::Robot) => {
+            mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, ROBOT_KEPT_ALLOCATION_KIB)
+        }
+        // Freed pages would otherwise stay for a second, and be a quarter of a crowded pass: see journal/packet-loop.md.
+        Some(Role::Satellite) => mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0),
+        _ => {}
     }
     let log = LogQueue::start_writer(io::stderr())?;
     initialize_logging(bundle.config.log_format, log.clone())?;

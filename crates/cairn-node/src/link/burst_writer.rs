@@ -20,6 +20,9 @@ use super::profile::{LinkProfile, PACKET_BYTES, TIMER_RESOLUTION};
 use super::sender::compute_read_ahead_bytes;
 use crate::handle::Reporter;
 
+/// The time between two bursts, and a little more.
+const MAX_ACK_WAIT_MS: u64 = 40;
+
 /// What the link's own rate and windows allow now.
 #[derive(Clone, Copy, PartialEq)]
 enum Allowance {
@@ -39,6 +42,8 @@ pub struct BurstWriter {
     streams: [(StreamId, Vec<Bytes>); 2],
     /// When [`Self::compute_allowance`] may next return more.
     retry_at: Instant,
+    /// Whether no window kept the link from sending at that call.
+    awaits_only_pacer: bool,
 }
 
 impl BurstWriter {
@@ -52,7 +57,7 @@ impl BurstWriter {
         controller.limit_opening(quic.rtt(), quic.side().is_client());
         let pacer = Pacer::new(profile, quic.side().is_client(), now, quic.stats());
         drop(state);
-        Ok(Self { link, reporter, profile, controller, pacer, streams, retry_at: now })
+        Ok(Self { link, reporter, profile, controller, pacer, streams, retry_at: now, awaits_only_pacer: false })
     }
 
     pub fn profile(&self) -> &LinkProfile {
@@ -73,6 +78,13 @@ impl BurstWriter {
         self.pacer.get_unsent_bytes() > 0.0
     }
 
+    /// Returns when the next burst is due, if that is so soon that ACKs can wait for it and save a packet.
+    pub fn find_imminent_burst(&self, now: Instant) -> Option<Instant> {
+        let is_paced = self.profile.is_planned && self.awaits_only_pacer;
+        let is_soon = now < self.retry_at && self.retry_at <= now + self.profile.scale_duration(MAX_ACK_WAIT_MS, 0);
+        (is_paced && is_soon && self.has_data()).then_some(self.retry_at)
+    }
+
     /// Writes what flow control had refused, and any probe that is due.
     pub fn resume_writes(&mut self, quic: &mut Connection, now: Instant) -> Result<()> {
         if self.controller.poll_probe(now).0 {
@@ -82,6 +94,11 @@ impl BurstWriter {
             self.retry_at = now;
         }
         self.write_streams(quic, now)
+    }
+
+    /// `period` is that of the packet loop's tick.
+    pub fn set_tick_period(&mut self, period: Duration) {
+        self.pacer.set_tick_period(period);
     }
 
     /// Writes each burst that is due. Not for a link on a beam.
@@ -179,10 +196,11 @@ impl BurstWriter {
         }
         let link_rate = self.controller.get_rate();
         self.pacer.set_link_rate(link_rate);
-        outbox.set_read_ahead_bytes(compute_read_ahead_bytes(&profile, link_rate));
+        outbox.set_link_rate(link_rate, compute_read_ahead_bytes(&profile, link_rate));
         let delay = self.pacer.compute_delay(now, quic.stats());
         // A delay that is too short to sleep stays in the pacer as debt.
         let (is_due, free_bytes) = (delay < TIMER_RESOLUTION && !self.is_stalled(), self.get_free_bytes(now));
+        self.awaits_only_pacer = free_bytes == usize::MAX && !self.is_stalled();
         if is_due && free_bytes > 0 {
             self.retry_at = now;
             return Allowance::All(self.pacer.get_burst_bytes().min(free_bytes));

@@ -37,6 +37,7 @@ use super::outbox::Outbox;
 use super::profile::PlanHint;
 use super::receiver::MAX_QUEUED_WRITE_COUNT;
 use super::sender::compute_read_ahead_bytes;
+use super::store_queue::StoreQueue;
 use super::tls::{TlsConfigs, authenticate_connection, get_peer_certificate};
 use crate::config::DiscoveryConfig;
 use crate::emulation::EmulationConfig;
@@ -69,6 +70,7 @@ pub struct LinkManager {
     receptions: HashMap<NodeId, watch::Sender<()>>,
     /// [`Link::write_queue`].
     write_queue: Arc<Semaphore>,
+    store_queue: Arc<StoreQueue>,
     /// The [`Link::transfers_ready`] of the links on this node's beam.
     beam_transfers_ready: Arc<Notify>,
     neighbors: Neighbors,
@@ -97,6 +99,7 @@ impl LinkManager {
             attempts: HashMap::new(),
             receptions: HashMap::new(),
             write_queue: Arc::new(Semaphore::new(MAX_QUEUED_WRITE_COUNT)),
+            store_queue: Arc::default(),
             beam_transfers_ready: Arc::default(),
             neighbors: Neighbors::default(),
             manifest_requests: ManifestRequests::default(),
@@ -111,6 +114,7 @@ impl LinkManager {
         let (mut stop, mut clock_changes) = (pin!(stop), self.handle.reporter.clock.subscribe());
         let mut wake_at = Instant::now() + START_MARGIN;
         self.endpoint.packets.set_beam_rate(self.directory.find_beam_rate(self.handle.id));
+        tokio::spawn(self.store_queue.clone().dispatch_batches(self.handle.store.clone()));
         tokio::spawn(poll_beam(self.handle.clone(), self.beam_transfers_ready.clone()));
         loop {
             tokio::select! {
@@ -228,6 +232,7 @@ impl LinkManager {
             profile: profile.into(),
             receptions: self.receptions.entry(peer).or_default().clone(),
             write_queue: self.write_queue.clone(),
+            store_queue: self.store_queue.clone(),
             discarded: Default::default(),
         });
         self.endpoint

@@ -26,6 +26,7 @@ mod receiver;
 mod resolver;
 mod sender;
 mod socket;
+mod store_queue;
 mod tick;
 mod tls;
 
@@ -43,6 +44,7 @@ use parking_lot::Mutex;
 use profile::{BeamSide, LinkProfile};
 use quinn_proto::ConnectionError;
 pub(crate) use socket::bind_sockets;
+use store_queue::StoreQueue;
 pub(crate) use tls::TlsConfigs;
 use tokio::sync::{Notify, Semaphore, watch};
 
@@ -76,6 +78,7 @@ pub(crate) struct Link {
     receptions: watch::Sender<()>,
     /// All links share it. See [`receiver::MAX_QUEUED_WRITE_COUNT`].
     write_queue: Arc<Semaphore>,
+    store_queue: Arc<StoreQueue>,
     /// The aliases whose incoming transfers are not stored.
     discarded: watch::Sender<AliasSet>,
 }

@@ -28,6 +28,11 @@ const FRAME_PREFIX_BYTES: usize = 4;
 /// cause 256 of 1 MiB each.
 const MAX_QUEUED_CONTROL_BYTES: usize = 257 << 20;
 
+/// QUIC frees an allocation only once all of it is acknowledged. A link with under [`MAX_PIECEWISE_RATE`] bytes per real second
+/// has far less than a chunk in flight, so pieces of this size halve its memory.
+const PIECE_BYTES: usize = 8 << 10;
+const MAX_PIECEWISE_RATE: f64 = 1.25e6;
+
 /// A queue of stream bytes.
 #[derive(Default)]
 struct ByteQueue {
@@ -98,6 +103,10 @@ struct State {
     air_time_share: Option<f64>,
     /// The number of payload bytes that the reader keeps queued.
     read_ahead_bytes: usize,
+    /// The share of `read_ahead_bytes` for which the reader waits.
+    awaited_share: f64,
+    /// The wire bytes per real second at which the link sends.
+    link_rate: f64,
     /// What the beam's scheduler has started, and the reader has not taken.
     beam_transfers: Vec<Transfer>,
     /// The payload bytes of the beam's transfers that are not in `payload` yet.
@@ -114,6 +123,10 @@ struct State {
 impl State {
     fn is_empty(&self) -> bool {
         self.control.byte_count + self.payload.byte_count == 0 && self.bulk_messages.is_empty()
+    }
+
+    fn has_space(&self) -> bool {
+        self.payload.byte_count as f64 <= self.awaited_share * self.read_ahead_bytes as f64
     }
 
     /// Returns the stream bytes that may leave now.
@@ -182,9 +195,14 @@ impl Outbox {
         self.state.lock().read_ahead_bytes
     }
 
-    /// A larger value wakes the reader at the next [`Self::pop_burst`].
-    pub fn set_read_ahead_bytes(&self, read_ahead_bytes: usize) {
-        self.state.lock().read_ahead_bytes = read_ahead_bytes;
+    pub fn get_link_rate(&self) -> f64 {
+        self.state.lock().link_rate
+    }
+
+    /// A larger `read_ahead_bytes` wakes the reader at the next [`Self::pop_burst`].
+    pub fn set_link_rate(&self, link_rate: f64, read_ahead_bytes: usize) {
+        let state = &mut *self.state.lock();
+        (state.link_rate, state.read_ahead_bytes) = (link_rate, read_ahead_bytes);
     }
 
     /// Fails if the control bytes that now wait exceed their limit.
@@ -208,11 +226,14 @@ impl Outbox {
 
     /// Queues a `chunk` of a transfer behind its `prefix`, which is the transfer's frame or a marker.
     pub fn push_payload(&self, prefix: Bytes, chunk: Bytes) {
+        let (chunk_bytes, is_slow) = (chunk.len(), self.get_link_rate() < MAX_PIECEWISE_RATE);
+        let pieces =
+            if is_slow { chunk.chunks(PIECE_BYTES).map(Bytes::copy_from_slice).collect() } else { vec![chunk] };
         let mut state = self.lock_for_push();
         state.first_transfer_bytes.get_or_insert(prefix.len() + 1);
-        state.unread_bytes = state.unread_bytes.saturating_sub(chunk.len());
+        state.unread_bytes = state.unread_bytes.saturating_sub(chunk_bytes);
         state.payload.push(prefix);
-        state.payload.push(chunk);
+        pieces.into_iter().for_each(|piece| state.payload.push(piece));
     }
 
     /// Gives up the `unread_bytes` of a transfer. `marker` tells the peer, if the frame has been queued.
@@ -273,12 +294,15 @@ impl Outbox {
         self.state.lock().air_time_share.unwrap_or(0.5)
     }
 
-    /// Waits until the queued payload bytes are within the read-ahead, and returns their number.
-    pub async fn wait_for_space(&self) -> usize {
+    /// Waits until the queued payload bytes are within `share` of the read-ahead, and returns their number.
+    pub async fn wait_for_space(&self, share: f64) -> usize {
         loop {
-            let queued_bytes = self.state.lock().payload.byte_count;
-            if queued_bytes <= self.get_read_ahead_bytes() {
-                return queued_bytes;
+            {
+                let mut state = self.state.lock();
+                state.awaited_share = share;
+                if state.has_space() {
+                    return state.payload.byte_count;
+                }
             }
             self.drained.notified().await;
         }
@@ -306,7 +330,7 @@ impl Outbox {
         burst.byte_count += popped_bytes;
         state.sent_offset += popped_bytes as u64;
         state.first_transfer_bytes = state.first_transfer_bytes.map(|bytes| bytes.saturating_sub(popped_bytes));
-        if state.payload.byte_count <= state.read_ahead_bytes {
+        if state.has_space() {
             self.drained.notify_one();
         }
         burst

@@ -24,6 +24,8 @@ pub struct Pacer {
     /// Wire bytes per real second.
     rate: f64,
     token_bytes: f64,
+    /// By how much the packet loop's tick can delay a burst.
+    tick_period: Duration,
     /// A second bucket, for [`LinkProfile::get_max_mean_rate`]. It starts empty, so no pass exceeds its volume.
     credit_bytes: f64,
     /// Written to QUIC and not yet on the wire.
@@ -42,6 +44,7 @@ impl Pacer {
             profile,
             rate: profile.send_rate * UTILIZATION,
             token_bytes: -f64::from(queued_datagram_count) * HANDSHAKE_DATAGRAM_BYTES,
+            tick_period: Duration::ZERO,
             credit_bytes: 0.0,
             unsent_bytes: 0.0,
             written_at: now,
@@ -53,6 +56,10 @@ impl Pacer {
     /// `link_rate` is the wire bytes per real second that the link may carry.
     pub fn set_link_rate(&mut self, link_rate: f64) {
         self.rate = link_rate * UTILIZATION;
+    }
+
+    pub fn set_tick_period(&mut self, period: Duration) {
+        self.tick_period = period;
     }
 
     /// Returns the wire bytes per real second that the link can take during the next `period`.
@@ -124,7 +131,7 @@ impl Pacer {
 
     /// The bucket lets the sender make up for a late timer.
     fn get_bucket_bytes(&self) -> f64 {
-        (self.rate * self.profile.scale_duration(28, 15).as_secs_f64()).clamp(PACKET_BYTES, 1e6)
+        (self.rate * (self.profile.scale_duration(28, 15) + self.tick_period).as_secs_f64()).clamp(PACKET_BYTES, 1e6)
     }
 }
 

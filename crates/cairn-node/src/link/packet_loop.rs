@@ -29,7 +29,7 @@ use super::burst_writer::BurstWriter;
 use super::connection::{Connection, WakeQueue};
 use super::profile::{LinkProfile, TIMER_RESOLUTION};
 use super::socket::{LinkSocket, MAX_MESSAGE_BYTES, bind_wildcard};
-use super::tick::Tick;
+use super::tick::{Load, Tick};
 
 /// Bounds the reads of one round, so that a flood of datagrams cannot stop the sending.
 const MAX_BATCH_COUNT: usize = 64;
@@ -104,7 +104,7 @@ impl PacketLoop {
             beam: None,
             beam_link_count: 0,
             speed,
-            tick: Tick::new(0, 0.0, speed),
+            tick: Tick::default(),
             round_at: Instant::now(),
             receive_buffer: vec![0; quinn_udp::BATCH_SIZE * MAX_MESSAGE_BYTES].into(),
             send_buffer: Vec::new(),
@@ -315,6 +315,7 @@ impl PacketLoop {
         self.beam.iter_mut().for_each(|beam| beam.add_tokens(now));
         let mut visit = Visit {
             now,
+            tick_period: self.tick.period,
             endpoint: &mut self.endpoint,
             sockets: &mut self.sockets,
             ack_interval: self.beam.as_ref().map_or(Duration::ZERO, |it| it.compute_ack_interval(self.beam_link_count)),
@@ -351,7 +352,7 @@ impl PacketLoop {
 
     /// Frees the drained slots and updates the tick. Returns when the next round is due.
     fn review_slots(&mut self, now: Instant) -> Instant {
-        let (mut due_at, mut connection_count, mut max_rate) = (now + MAX_IDLE_DURATION, 0, 0.0);
+        let (mut due_at, mut load) = (now + MAX_IDLE_DURATION, Load::default());
         let retry_at = now + TIMER_RESOLUTION;
         let (refill_at, division_at) =
             self.beam.as_ref().map_or((retry_at, due_at), |beam| (beam.get_refill_time(), beam.get_division_time()));
@@ -363,11 +364,12 @@ impl PacketLoop {
                 slot.is_backlogged.then(|| if slot.is_on_beam { refill_at.max(retry_at) } else { retry_at });
             let times = [slot.due_at, backlog_at, slot.awaits_beam.then_some(division_at)];
             due_at = times.into_iter().flatten().fold(due_at, Instant::min);
-            (connection_count, max_rate) = (connection_count + 1, slot.rate.max(max_rate));
+            load.add_connection(slot.rate, slot.receive_rate);
             self.beam_link_count += usize::from(slot.is_beam_link());
         }
         while self.slots.pop_if(|entry| entry.is_none()).is_some() {}
-        self.tick = Tick::new(connection_count, max_rate, self.speed);
+        let buffer_bytes = self.sockets.iter_mut().map(|socket| socket.receive_buffer_bytes).min().unwrap_or(0);
+        self.tick = Tick::new(&load, buffer_bytes, self.speed);
         if self.sockets.iter_mut().any(|socket| socket.is_blocked()) { due_at.min(retry_at) } else { due_at }
     }
 }

@@ -120,11 +120,11 @@ async fn receive_payloads(link: &Link, handle: &NodeHandle) -> Result<Infallible
             }
             if !matches!(has_more, Ok(true)) {
                 let permit = writes.reserve_queue_entry(&link.write_queue).await;
-                writes.run_operation(handle, || reception.finish(permit)).await?;
+                writes.run_operation(link, handle, || reception.finish(permit)).await?;
                 has_more?;
                 break;
             }
-            let written = writes.run_operation(handle, reception.prepare_write()).await?;
+            let written = writes.run_operation(link, handle, reception.prepare_write()).await?;
             reception.writer = Some(written.unwrap_or_else(|| Err(create_stall_error())));
         }
     }
@@ -164,11 +164,12 @@ impl StoreWrites {
     /// Returns `None` after [`WRITE_TIMEOUT`], and leaves `operation` running.
     async fn run_operation<T: Send + 'static>(
         &self,
+        link: &Link,
         handle: &NodeHandle,
         operation: impl FnOnce() -> T + Send + 'static,
     ) -> Result<Option<T>> {
         let running = self.running.clone();
-        let run = handle.run_on_store(move |_| {
+        let run = link.store_queue.run_operation(handle, link.connection.get_peak_receive_rate(), move |_| {
             let _running = running;
             operation()
         });

@@ -13,6 +13,8 @@ use super::{CHUNK_FOLLOWS, Link, TRANSFER_ABORTED};
 use crate::handle::NodeHandle;
 
 const MAX_READ_AHEAD_BYTES: usize = 2 << 20;
+/// The next block is read once the queue is down to this share of the read-ahead.
+const READ_THRESHOLD_SHARE: f64 = 0.5;
 
 /// Returns the payload bytes to keep queued: enough to cover a poll of the state machine and a disk read, and no more,
 /// because a queued transfer can no longer be overtaken by a better one.
@@ -40,7 +42,7 @@ pub async fn read_transfers(link: &Arc<Link>, handle: &NodeHandle) -> Result<Inf
 }
 
 async fn poll_transfers(link: &Arc<Link>, handle: &NodeHandle) -> Result<Vec<Transfer>> {
-    let unsent_bytes = link.outbox.wait_for_space().await as u64;
+    let unsent_bytes = link.outbox.wait_for_space(1.0).await as u64;
     let (link, credit_bytes) = (link.clone(), link.outbox.get_read_ahead_bytes() as u64);
     Ok(handle.reporter.call_driver(move |driver| driver.poll_transfers(&link, credit_bytes, unsent_bytes)).await?)
 }
@@ -48,9 +50,11 @@ async fn poll_transfers(link: &Arc<Link>, handle: &NodeHandle) -> Result<Vec<Tra
 async fn read_transfer(link: &Arc<Link>, handle: &NodeHandle, transfer: Transfer) -> Result<()> {
     let mut remainder = Some(TransferReader::new(transfer));
     while let Some(reader) = remainder {
-        link.outbox.wait_for_space().await;
+        // Until it is read, a polled transfer takes no memory.
+        link.outbox.wait_for_space(READ_THRESHOLD_SHARE).await;
         let read_link = link.clone();
-        remainder = match handle.run_on_store(move |store| reader.queue_block(store, &read_link)).await? {
+        let read_block = move |store: &Store| reader.queue_block(store, &read_link);
+        remainder = match link.store_queue.run_operation(handle, link.outbox.get_link_rate(), read_block).await? {
             Ok(remainder) => remainder,
             Err(transfer) => {
                 let link = link.clone();

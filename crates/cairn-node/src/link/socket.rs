@@ -71,6 +71,8 @@ pub struct LinkSocket {
     /// By destination: whether the first datagram has been sent.
     duplicated_handshakes: HashMap<SocketAddr, bool>,
     pub dials: Arc<Mutex<DialLog>>,
+    /// What the kernel has granted.
+    pub receive_buffer_bytes: usize,
 }
 
 impl LinkSocket {
@@ -80,6 +82,7 @@ impl LinkSocket {
         options.set_recv_buffer_size(BUFFER_BYTES)?;
         options.set_send_buffer_size(BUFFER_BYTES)?;
         Ok(Self {
+            receive_buffer_bytes: options.recv_buffer_size()?,
             state: UdpSocketState::new((&socket).into())?,
             socket: Arc::new(socket),
             readiness: None,

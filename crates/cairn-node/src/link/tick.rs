@@ -2,56 +2,74 @@
 //!
 //! With few connections, every datagram and deadline wakes the loop. With many, a wake-up would cost more than its
 //! packet, and each visit finds the connection's state out of the CPU's caches. So the loop then runs once per **tick**,
-//! and visits each link about once per burst. journal/packet-loop.md has the gain of each.
+//! and handles several packets in each visit. journal/packet-loop.md has the measurements.
 
 use std::time::Duration;
 
 use super::profile::{PACKET_BYTES, TIMER_RESOLUTION};
 
-/// The tick grows by this much node time per connection, so ticks start at 16 of them.
-const TICK_PER_CONNECTION: Duration = Duration::from_micros(64);
-/// Well within what the pacer's bucket makes up for.
-const MAX_TICK: Duration = Duration::from_millis(10);
+/// The tick grows by this much node time per connection, so ticks start at 8 of them.
+const TICK_PER_CONNECTION: Duration = Duration::from_micros(125);
+/// A late burst is larger by this much air time, which a link's queue must hold.
+const MAX_TICK: Duration = Duration::from_millis(20);
 /// quinn's own pacer releases 2 ms of its window at once, which holds at least this many packets.
 const MAX_TICK_PACKET_COUNT: f64 = 24.0;
-/// Incoming packets wait for their link's next burst, which is 37 ms after the last.
-const MAX_INPUT_DELAY_TICK_COUNT: u32 = 4;
 /// Half of what a peer lets pass without an ACK.
 const MAX_DELAYED_PACKET_COUNT: f64 = 8.0;
-/// The first payload needs several round trips of control messages, so no input waits in this much node time of a link.
-const OPENING_PERIOD: Duration = Duration::from_secs(2);
+/// What one tick's datagrams may take of the socket's buffer. The kernel counts each at about twice its size.
+const MAX_BUFFER_SHARE: f64 = 0.2;
 
-#[derive(Clone, Copy)]
+/// The open connections. Rates are in bytes per real second.
+#[derive(Default)]
+pub struct Load {
+    connection_count: u32,
+    max_rate: f64,
+    total_receive_rate: f64,
+}
+
+impl Load {
+    /// `rate` is that of the faster direction.
+    pub fn add_connection(&mut self, rate: f64, receive_rate: f64) {
+        self.connection_count += 1;
+        self.max_rate = self.max_rate.max(rate);
+        self.total_receive_rate += receive_rate;
+    }
+}
+
+#[derive(Clone, Copy, Default)]
 pub struct Tick {
     /// Zero if every event wakes the loop.
     pub period: Duration,
-    /// What `period` would be if no link were fast.
-    crowd_period: Duration,
-    speed: f64,
+    /// What a fast link or a small buffer has taken from `period`.
+    shortening: Duration,
 }
 
 impl Tick {
-    /// `max_rate` is that of the fastest link, in bytes per real second. `speed` is the clock's.
-    pub fn new(connection_count: usize, max_rate: f64, speed: f64) -> Self {
-        let crowd_period = (TICK_PER_CONNECTION * connection_count as u32).min(MAX_TICK).div_f64(speed);
+    /// `buffer_bytes` is the size of the socket's receive buffer, and `speed` that of the clock.
+    pub fn new(load: &Load, buffer_bytes: usize, speed: f64) -> Self {
+        let crowd_period = (TICK_PER_CONNECTION * load.connection_count).min(MAX_TICK).div_f64(speed);
         if crowd_period < TIMER_RESOLUTION {
-            return Self { period: Duration::ZERO, crowd_period: Duration::ZERO, speed };
+            return Self::default();
         }
-        let period = limit_to_air_time(crowd_period, MAX_TICK_PACKET_COUNT, max_rate).max(TIMER_RESOLUTION);
-        Self { period, crowd_period, speed }
+        let period = limit_duration(crowd_period, MAX_TICK_PACKET_COUNT * PACKET_BYTES, load.max_rate);
+        let period = limit_duration(period, MAX_BUFFER_SHARE * buffer_bytes as f64, load.total_receive_rate);
+        let period = period.max(TIMER_RESOLUTION);
+        Self { period, shortening: crowd_period.saturating_sub(period) }
     }
 
-    /// Returns how long the incoming packets of a link with `rate` and `age` may wait.
-    pub fn get_input_delay(&self, rate: f64, age: Duration) -> Duration {
-        if self.period.is_zero() || age.mul_f64(self.speed) < OPENING_PERIOD {
+    /// Returns how long the incoming packets of a link with `rate` may wait for further ones, so that a short tick does
+    /// not multiply the visits to slow links.
+    pub fn get_input_delay(&self, rate: f64) -> Duration {
+        if self.shortening < self.period {
             return Duration::ZERO;
         }
-        limit_to_air_time(MAX_INPUT_DELAY_TICK_COUNT * self.crowd_period, MAX_DELAYED_PACKET_COUNT, rate)
+        limit_duration(self.shortening, MAX_DELAYED_PACKET_COUNT * PACKET_BYTES, rate)
     }
 }
 
-fn limit_to_air_time(duration: Duration, packet_count: f64, rate: f64) -> Duration {
-    Duration::from_secs_f64(duration.as_secs_f64().min(packet_count * PACKET_BYTES / rate))
+/// Returns `duration`, or the time of `max_bytes` at `rate` if that is less.
+fn limit_duration(duration: Duration, max_bytes: f64, rate: f64) -> Duration {
+    Duration::try_from_secs_f64(max_bytes / rate).map_or(duration, |limit| limit.min(duration))
 }
 
 #[cfg(test)]
@@ -59,20 +77,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_crowd_of_connections_delays_packets() {
-        let age = Duration::from_secs(10);
-        for (connection_count, max_rate, speed, expected_ms) in [
-            (15, 250e3, 1.0, [0, 0]),
-            (180, 250e3, 1.0, [10, 40]),
-            (180, 18e6, 1.0, [2, 40]),
-            (180, 250e3, 5.0, [2, 8]),
-            (180, 250e3, 20.0, [0, 0]),
+    fn only_a_crowd_delays_packets_and_never_those_of_a_fast_link() {
+        for (robot_count, feeder_rate, buffer_bytes, speed, expected_ms) in [
+            (6, 0.0, 8 << 20, 1.0, [0, 0]),
+            (180, 0.0, 8 << 20, 1.0, [20, 0]),
+            (180, 18e6, 8 << 20, 1.0, [2, 18]),
+            (180, 0.0, 425_984, 1.0, [2, 18]),
+            (180, 0.0, 8 << 20, 5.0, [4, 0]),
+            (180, 0.0, 8 << 20, 25.0, [0, 0]),
         ] {
-            let tick = Tick::new(connection_count, max_rate, speed);
-            let delays = [tick.period, tick.get_input_delay(250e3, age)];
+            let mut load = Load::default();
+            load.add_connection(feeder_rate, 0.0);
+            (0..robot_count).for_each(|_| load.add_connection(250e3, 250e3));
+            let tick = Tick::new(&load, buffer_bytes, speed);
+            let delays = [tick.period, tick.get_input_delay(250e3)];
             assert_eq!(delays.map(|delay| (delay.as_secs_f64() * 1e3).round() as u64), expected_ms);
-            assert!(tick.get_input_delay(18e6, age) < TIMER_RESOLUTION);
-            assert_eq!(tick.get_input_delay(250e3, Duration::from_millis(50)), Duration::ZERO);
+            assert!(tick.get_input_delay(18e6) < TIMER_RESOLUTION);
         }
     }
 }

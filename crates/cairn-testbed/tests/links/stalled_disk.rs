@@ -90,7 +90,7 @@ async fn transfers_that_wait_for_a_commit_are_bounded() {
     let mut network = Network::create(&NODES[..4], &[build_contact(ROBOT, SATELLITE, 0..DAY_S)], 10.0);
     let [robot, satellite] = [ROBOT, SATELLITE].map(|node| network.start_node(node));
     let puts = stream::iter(0..payload_count).map(|seed| put_observation(robot.handle(), seed, size_bytes));
-    puts.buffer_unordered(32).for_each(async |result| drop(result.unwrap())).await;
+    puts.buffer_unordered(32).for_each(async |result| _ = result.unwrap()).await;
     let stall = Stall::start(&network, SATELLITE, "index.sqlite-wal");
     network.start_clock(&[]);
     stall.wait_for_blocked_write().await;

@@ -18,12 +18,15 @@ use crate::link::tick::Tick;
 /// Leaves room for the IP and UDP headers of the whole message.
 const MAX_SEGMENT_COUNT: usize = MAX_MESSAGE_BYTES / PACKET_BYTES as usize - 1;
 
+const RETAINED_EVENT_COUNT: usize = 16;
+
 /// What a visit uses beside its slot.
 pub struct Visit<'a> {
     pub now: Instant,
     pub endpoint: &'a mut Endpoint,
     pub sockets: &'a mut Sockets,
     pub beam: Option<&'a mut BeamShaper>,
+    pub tick_period: Duration,
     pub ack_interval: Duration,
     pub buffer: &'a mut Vec<u8>,
 }
@@ -31,13 +34,13 @@ pub struct Visit<'a> {
 pub struct Slot {
     pub connection: Arc<SharedConnection>,
     handle: ConnectionHandle,
-    opened_at: Instant,
     /// When the next visit is due.
     pub due_at: Option<Instant>,
     /// The datagrams that have arrived since the last visit.
     events: Vec<ConnectionEvent>,
     /// The higher of the two directions' bytes per real second.
     pub rate: f64,
+    pub receive_rate: f64,
     /// For a connection that is no link yet, this follows from the claimed peer.
     pub is_on_beam: bool,
     /// Whether the beam or the socket has cut the last visit's transmission short.
@@ -52,14 +55,13 @@ pub struct Slot {
 
 impl Slot {
     pub fn new(handle: ConnectionHandle, connection: Arc<SharedConnection>, profile: &LinkProfile) -> Self {
-        let now = Instant::now();
         Self {
             connection,
             handle,
-            opened_at: now,
-            due_at: Some(now),
+            due_at: Some(Instant::now()),
             events: Vec::new(),
             rate: 0.0,
+            receive_rate: 0.0,
             is_on_beam: profile.is_on_own_beam(),
             is_backlogged: false,
             awaits_beam: false,
@@ -70,9 +72,8 @@ impl Slot {
     }
 
     pub fn attach_writer(&mut self, writer: BurstWriter) {
-        self.opened_at = Instant::now();
         self.is_on_beam = writer.profile().is_on_own_beam();
-        self.ack_hold = self.is_on_beam.then(|| AckHold::new(writer.profile(), self.opened_at));
+        self.ack_hold = self.is_on_beam.then(|| AckHold::new(writer.profile(), Instant::now()));
         self.writer = Some(Box::new(writer));
     }
 
@@ -86,8 +87,7 @@ impl Slot {
 
     pub fn push_event(&mut self, event: ConnectionEvent, now: Instant, tick: &Tick) {
         if self.events.is_empty() {
-            let age = if self.writer.is_some() { now - self.opened_at } else { Duration::ZERO };
-            self.schedule_visit(now + tick.get_input_delay(self.rate, age));
+            self.schedule_visit(now + tick.get_input_delay(self.rate));
         }
         self.events.push(event);
         self.ack_hold.iter_mut().for_each(|hold| hold.record_arrival(now));
@@ -102,12 +102,13 @@ impl Slot {
         let (connection, now) = (self.connection.clone(), visit.now);
         let mut state = connection.lock();
         self.events.drain(..).for_each(|event| state.quic.handle_event(event));
+        self.events.shrink_to(RETAINED_EVENT_COUNT);
         if state.quic.poll_timeout().is_some_and(|timeout_at| timeout_at <= now) {
             state.quic.handle_timeout(now);
         }
         self.forward_endpoint_events(&mut state.quic, visit.endpoint);
         connection.dispatch_events(&mut state, now);
-        if let Err(error) = self.write_streams(&mut state.quic, now, grant) {
+        if let Err(error) = self.write_streams(&mut state.quic, visit, grant) {
             connection.close(&mut state, &error.to_string());
         }
         // The writer may own the last handle of the connection, which takes the lock to close it.
@@ -116,8 +117,7 @@ impl Slot {
             self.ack_hold = None;
         }
 
-        let has_bytes = self.is_backlogged || self.writer.as_ref().is_some_and(|writer| writer.has_unsent_bytes());
-        let hold_end = self.ack_hold.as_ref().map(AckHold::get_end).filter(|end| *end > now && !has_bytes);
+        let hold_end = self.find_hold_end(now);
         if hold_end.is_none() {
             self.transmit_packets(&mut state.quic, visit, grant.map_or(0.0, |grant| grant.allowed.sum_bytes()));
         }
@@ -129,11 +129,21 @@ impl Slot {
         let mut write_at = None;
         if let Some(writer) = &mut self.writer {
             write_at = writer.finish_visit(&mut state.quic, now);
-            self.rate = writer.get_rate().max(writer.profile().receive_rate).max(state.get_peak_receive_rate());
+            self.receive_rate = writer.profile().receive_rate.max(state.get_peak_receive_rate());
+            self.rate = writer.get_rate().max(self.receive_rate);
         }
         self.awaits_beam = self.is_on_beam && self.writer.as_ref().is_some_and(|writer| writer.has_data());
         self.due_at = [state.quic.poll_timeout(), write_at, hold_end].into_iter().flatten().min();
         drop(state);
+    }
+
+    /// Returns until when the packets that QUIC would send by itself wait for a burst.
+    fn find_hold_end(&self, now: Instant) -> Option<Instant> {
+        let writer = self.writer.as_ref().filter(|writer| !self.is_backlogged && !writer.has_unsent_bytes())?;
+        match &self.ack_hold {
+            Some(hold) => Some(hold.get_end()).filter(|end| *end > now),
+            None => writer.find_imminent_burst(now),
+        }
     }
 
     fn forward_endpoint_events(&mut self, quic: &mut Connection, endpoint: &mut Endpoint) {
@@ -148,10 +158,12 @@ impl Slot {
     fn write_streams(
         &mut self,
         quic: &mut Connection,
-        now: Instant,
+        visit: &Visit,
         grant: Option<&BeamRequest>,
     ) -> anyhow::Result<()> {
         let Some(writer) = self.writer.as_mut().filter(|_| !quic.is_closed()) else { return Ok(()) };
+        let now = visit.now;
+        writer.set_tick_period(visit.tick_period);
         writer.resume_writes(quic, now)?;
         match grant {
             Some(grant) => writer.write_beam_burst(quic, now, grant),
