@@ -29,7 +29,20 @@ Nothing can reach a subscriber that is cut off, or whose bridge and server are k
 
 **Tests.** In tests/test_ros.py: the late and the dropped subscriber, which fail on 0.4.0, and those of the server and the heartbeat.
 
-## An unexplained failure
+## A dropped subscriber that was never matched again
 
-At a load average of 160, `test_the_mask_closes_for_a_subscriber_that_was_dropped_before_the_bridge_ended` failed once. A second subscriber had the closed mask, and the resumed one still had the open mask after 90 s.
-It then passed alone, and in 14 runs side by side, eight of them on two cores. My guess is that the middleware never matched the pair again, which no publisher can repair. The heartbeat had ended. The README lists it.
+At a load average of 160, `test_the_mask_closes_for_a_subscriber_that_was_dropped_before_the_bridge_ended` failed once: the resumed subscriber still had the open mask after 90 s. It then passed 15 times.
+
+**Cause.** It is in Fast DDS. A model reproduced it without Cairn, with one latched publisher, a subscriber that is paused for 28 s, and a third process that is killed meanwhile. In 31 of 126 pauses, the subscriber still listed the publisher
+40 s later, and the publisher listed no subscriber. That never happened in a subscriber's first pause, and before the later ones the third process had just started. We did not trace it further into the middleware.
+
+| Guess | Result |
+| --- | --- |
+| The known deadlock | The one subscriber whose stacks were read was idle, and none of eight waited for a mutex |
+| Shared memory | With UDP alone, 9 of 29 failed |
+| Unequal leases | With a lease of 3 s on one side or both, and no third process, none of 96 failed |
+
+**Fix.** After any subscriber has left, the server creates a new participant, waits until that has matched the others, and publishes only from it. Then none of 60 pauses failed.
+The previous participant lasts until the next replacement, because announcing its end can deadlock a paused subscriber. Restarting the server instead would interrupt every heartbeat.
+
+**Cost.** Up to two idle participants, with about 20 threads each. **Test.** `test_the_server_publishes_from_a_new_participant_after_each_departure`; the race itself is too slow and rare for the suite.

@@ -132,6 +132,8 @@ def main() -> None:
             find_cost(it, x, y) for it in terrain_grids.copy() for x, y in request.get("probes", [])
         ]
         state["publisher_count"] = node.count_publishers("keepout_filter_mask")
+        publishers_info = node.get_publishers_info_by_topic("keepout_filter_mask")
+        state["publisher_ids"] = sorted(bytes(info.endpoint_gid).hex() for info in publishers_info)
         print(json.dumps(state | {"is_connected": is_connected, "probed_costs": costs}), flush=True)
     stop_requested.set()
     thread.join()

@@ -425,6 +425,20 @@ def test_the_mask_closes_for_a_subscriber_that_was_dropped_before_the_bridge_end
         robot.wait_for_costs({(-150, 150): 100})
 
 
+def test_the_server_publishes_from_a_new_participant_after_each_departure(start_robot: Callable[..., Robot]) -> None:
+    """Only a new one is sure to match a dropped subscriber again."""
+    robot = start_open_robot(start_robot)
+    for _ in range(3):
+        with start_second_peer(robot):
+            previous_ids = robot.send_request()["publisher_ids"]
+        wait_until(lambda ids=previous_ids: (new := robot.send_request()["publisher_ids"]) != ids and len(new) == 1)
+        count = robot.send_request()["heartbeat_count"]
+        wait_until(lambda count=count: robot.send_request()["heartbeat_count"] > count + 1)
+        robot.wait_for_state(costs=[0], is_mask_confirmed=True)
+    robot.bridge.kill()
+    robot.wait_for_costs({(-150, 150): 100})
+
+
 def test_the_server_outlives_a_stop_and_serves_one_bridge_at_a_time(start_robot: Callable[..., Robot]) -> None:
     first = start_open_robot(start_robot)
     [server_pid] = list_child_pids(first.bridge.pid)

@@ -12,13 +12,9 @@ import socket
 import sys
 import time
 
-import rclpy
 from nav_msgs.msg import OccupancyGrid
-from rclpy.duration import Duration
 from rclpy.node import Node
-from rclpy.qos import DurabilityPolicy, QoSProfile, ReliabilityPolicy
 from rclpy.serialization import deserialize_message
-from rclpy.signals import SignalHandlerOptions
 from std_msgs.msg import Header
 
 from .mask_protocol import (
@@ -31,9 +27,8 @@ from .mask_protocol import (
     authenticate_peer,
     get_socket_address,
 )
+from .mask_publisher import MaskPublisher, create_node
 
-# What Nav2's keepout filter subscribes with.
-MASK_QOS = QoSProfile(depth=1, reliability=ReliabilityPolicy.RELIABLE, durability=DurabilityPolicy.TRANSIENT_LOCAL)
 # How long a stop waits for the subscribers to acknowledge the closed mask.
 STOP_TIMEOUT_S = 60
 
@@ -53,8 +48,7 @@ class MaskServer:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._frame_name: str = node.declare_parameter("map_frame", "map").value
-        self._mask_publisher = node.create_publisher(OccupancyGrid, MASK_TOPIC, MASK_QOS)
-        self._heartbeat_publisher = node.create_publisher(Header, f"{self._mask_publisher.topic_name}/heartbeat", 1)
+        self._publisher = MaskPublisher(node)
         self._lease_writer: asyncio.StreamWriter | None = None
         self._is_stopping = False
         self._close_all_ground()
@@ -64,12 +58,12 @@ class MaskServer:
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
         await asyncio.start_unix_server(self._handle_connection, sock=listener)
+        replacement = asyncio.create_task(self._publisher.replace_participants())
         await stop_requested.wait()
+        replacement.cancel()
         self._is_stopping = True
         self._close_all_ground()
-        await asyncio.to_thread(self._mask_publisher.wait_for_all_acked, Duration(seconds=STOP_TIMEOUT_S))
-        self._node.destroy_node()
-        rclpy.shutdown()
+        await self._publisher.close(STOP_TIMEOUT_S)
         # The interpreter's shutdown would end the lease's task, which uses the destroyed publisher.
         os._exit(0)
 
@@ -98,9 +92,9 @@ class MaskServer:
                 if data:
                     mask = deserialize_message(data, OccupancyGrid)
                     header, self._frame_name = mask.header, mask.header.frame_id
-                    self._mask_publisher.publish(mask)
+                    self._publisher.publish_mask(mask)
                 if header:
-                    self._heartbeat_publisher.publish(header)
+                    self._publisher.publish_heartbeat(header)
                 writer.write(ACCEPTED_REPLY)
         finally:
             self._close_all_ground()
@@ -108,7 +102,7 @@ class MaskServer:
     def _close_all_ground(self) -> None:
         header = Header(frame_id=self._frame_name, stamp=self._node.get_clock().now().to_msg())
         lease_writer, self._lease_writer = self._lease_writer, None
-        self._mask_publisher.publish(build_closed_mask(header))
+        self._publisher.publish_mask(build_closed_mask(header))
         if lease_writer:
             lease_writer.write(CLOSED_REPLY)
 
@@ -120,8 +114,7 @@ async def read_request(reader: asyncio.StreamReader) -> tuple[float, bytes]:
 
 def main() -> None:
     signal.signal(signal.SIGHUP, signal.SIG_IGN)
-    rclpy.init(signal_handler_options=SignalHandlerOptions.NO)
-    node = Node("cairn_mask_server", start_parameter_services=False)
+    node = create_node(enable_rosout=True)
     listener = socket.socket(socket.AF_UNIX)
     try:
         listener.bind(get_socket_address(node))
