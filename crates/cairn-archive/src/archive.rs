@@ -127,7 +127,7 @@ impl Archive {
         {
             result = self.open_connection();
         }
-        self.reader.set_connection(result.as_ref().cloned().map_err(|error| format!("{error:#}")));
+        self.reader.set_connection(result.as_ref().cloned().map_err(|error| format!("{error:#}")), started_at);
         self.announce_outage()?;
         Ok(result?.substitute.map(|substitute| substitute.claim_error))
     }

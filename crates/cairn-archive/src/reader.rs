@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use blake3::Hash;
 use bytes::Bytes;
 use cairn_store::{PackReader, Store, StoredPack};
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 
 use crate::bucket::{Bucket, BucketError};
 use crate::claim::{ClaimError, Connection, is_new_volume};
@@ -24,6 +24,13 @@ const ABSENCE_ROUND_COUNT: usize = 4;
 /// and a connection of the API.
 const MAX_STALLED_READ_COUNT: usize = 32;
 const MAX_STALL: Duration = Duration::from_secs(2);
+/// During an outage, a read waits this long for a new attempt to connect, unless the last one took longer.
+const MAX_ATTEMPT_WAIT: Duration = Duration::from_millis(800);
+
+struct ConnectionAttempt {
+    started_at: Instant,
+    duration: Duration,
+}
 
 struct PendingReads {
     count: usize,
@@ -40,6 +47,9 @@ pub struct BucketReader {
     /// When the last attempt to connect or probe ended, and why that probe failed.
     last_probe: Mutex<(Instant, Option<String>)>,
     has_failed_confirmation: AtomicBool,
+    last_attempt: Mutex<ConnectionAttempt>,
+    attempt_ended: Condvar,
+    has_waiting_read: AtomicBool,
     suspects: Mutex<HashSet<Hash>>,
     pending_reads: Mutex<PendingReads>,
 }
@@ -52,15 +62,20 @@ impl BucketReader {
             connection_error: Mutex::default(),
             last_probe: Mutex::new((Instant::now(), None)),
             has_failed_confirmation: false.into(),
+            last_attempt: Mutex::new(ConnectionAttempt { started_at: Instant::now(), duration: Duration::ZERO }),
+            attempt_ended: Condvar::new(),
+            has_waiting_read: false.into(),
             suspects: Mutex::default(),
             pending_reads: Mutex::new(PendingReads { count: 0, progress_at: Instant::now() }),
         }
     }
 
-    /// Takes the result of an attempt to connect. After a failure, reads fail without a request.
-    pub fn set_connection(&self, result: Result<Connection, String>) {
+    /// Takes the result of an attempt to connect that began at `started_at`. After a failure, reads make no request.
+    pub fn set_connection(&self, result: Result<Connection, String>, started_at: Instant) {
         *self.connection_error.lock() = result.map(|connection| *self.connection.lock() = Some(connection)).err();
         *self.last_probe.lock() = (Instant::now(), None);
+        *self.last_attempt.lock() = ConnectionAttempt { started_at, duration: started_at.elapsed() };
+        self.attempt_ended.notify_all();
     }
 
     /// Confirms the location, unless an attempt to connect or a probe has ended within `interval`. Returns the error of
@@ -145,8 +160,24 @@ impl BucketReader {
         (0..ABSENCE_ROUND_COUNT).all(|_| is_absent() && is_absent() && is_confirmed() && is_confirmed())
     }
 
+    /// Fails during an outage. Its end would reach the readers only after the backoff, so they request an attempt to connect.
+    fn check_outage(&self) -> Result<(), String> {
+        let mut attempt = self.last_attempt.lock();
+        // Only a failed probe means that the thread which connects is busy.
+        if self.connection_error.lock().is_some() && attempt.duration < MAX_ATTEMPT_WAIT {
+            let requested_at = Instant::now();
+            self.has_waiting_read.store(true, Ordering::Relaxed);
+            self.attempt_ended.wait_while_for(&mut attempt, |it| it.started_at < requested_at, MAX_ATTEMPT_WAIT);
+        }
+        self.get_location_error().map_or(Ok(()), Err)
+    }
+
+    /// Returns whether a read has requested an attempt to connect since the last call.
+    pub fn take_waiting_read(&self) -> bool {
+        self.has_waiting_read.swap(false, Ordering::Relaxed)
+    }
+
     fn start_read(&self) -> Result<(), String> {
-        self.get_location_error().map_or(Ok(()), Err)?;
         let mut pending = self.pending_reads.lock();
         if pending.count == 0 {
             pending.progress_at = Instant::now();
@@ -176,7 +207,7 @@ impl BucketReader {
 impl PackReader for BucketReader {
     fn read_range(&self, pack: &StoredPack, range: Range<u64>) -> Result<Bytes, String> {
         self.start_read()?;
-        let result = self.fetch_range(pack, range);
+        let result = self.check_outage().and_then(|()| self.fetch_range(pack, range));
         let mut pending = self.pending_reads.lock();
         pending.count -= 1;
         if result.is_ok() {

@@ -23,6 +23,8 @@ const STEP_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// An idle station notices an outage within this time.
 const CONNECTION_INTERVAL: Duration = Duration::from_secs(10);
+/// The station signs no receipt for its packs until it has connected again.
+const MAX_CONNECTION_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// A busy station probes its location after this time without an attempt to connect, because an upload can hang for minutes.
 const PROBE_INTERVAL: Duration = Duration::from_secs(12);
 const PROBE_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -187,7 +189,7 @@ impl Uploader {
     fn new(callbacks: NodeCallbacks) -> Self {
         Self {
             callbacks,
-            connection_timer: TaskTimer::new(Task::Connection, CONNECTION_INTERVAL, MAX_RETRY_DELAY),
+            connection_timer: TaskTimer::new(Task::Connection, CONNECTION_INTERVAL, MAX_CONNECTION_RETRY_DELAY),
             adoption_timer: TaskTimer::new(Task::Adoption, Duration::ZERO, MAX_ADOPTION_RETRY_DELAY),
             manifest_read_timer: TaskTimer::new(Task::ManifestRead, MANIFEST_INTERVAL, MAX_RETRY_DELAY),
             manifest_timer: TaskTimer::new(Task::Manifest, MANIFEST_INTERVAL, MAX_RETRY_DELAY),
@@ -205,7 +207,8 @@ impl Uploader {
             self.connection_timer.due_at = Instant::now();
             self.adoption_timer.due_at = Instant::now();
         }
-        if shared.archive.reader.take_failed_confirmation() && !self.connection_timer.is_failing() {
+        let reader = &shared.archive.reader;
+        if (reader.take_failed_confirmation() && !self.connection_timer.is_failing()) | reader.take_waiting_read() {
             self.connection_timer.due_at = Instant::now();
         }
         if let Some(claim_error) = shared.run_if_due(&mut self.connection_timer, Archive::connect_location) {

@@ -21,6 +21,14 @@ const REFUSALS: [&str; 6] = [
     "status code: 503 Service Unavailable: SlowDown",
 ];
 
+fn create_callbacks() -> NodeCallbacks {
+    NodeCallbacks {
+        request_restart: Box::new(|| ()),
+        poll_manifest: Box::new(|| None),
+        publish_manifest: Box::new(drop),
+    }
+}
+
 #[test]
 fn an_expiry_rule_that_deletes_the_claim_and_the_oldest_packs_is_a_loss() {
     for write_error in [None, Some(REFUSALS[4])] {
@@ -245,12 +253,7 @@ fn a_declared_loss_outlasts_a_stop_that_precedes_its_effect() {
     let station = connect_with_settings(&disk, &old, settings.clone()).unwrap();
     station.pack_separately(0..2);
     std::fs::remove_dir_all(&old).unwrap();
-    let callbacks = NodeCallbacks {
-        request_restart: Box::new(|| ()),
-        poll_manifest: Box::new(|| None),
-        publish_manifest: Box::new(drop),
-    };
-    let control = ArchiveWorker::spawn(station.archive, callbacks).unwrap().get_control();
+    let control = ArchiveWorker::spawn(station.archive, create_callbacks()).unwrap().get_control();
     control.declare_loss();
     drop(station.store);
     let station = connect_with_settings(&disk, &new, settings.clone()).unwrap();
@@ -312,14 +315,24 @@ fn a_start_on_an_old_disk_has_unindexed_packs_until_it_has_read_the_newer_ones()
     copy_directory(disk.path(), restored_disk.path());
     Station::open(&disk, &objects).pack_separately(1..3);
     let station = Station::open(&restored_disk, &objects);
-    let callbacks = NodeCallbacks {
-        request_restart: Box::new(|| ()),
-        poll_manifest: Box::new(|| None),
-        publish_manifest: Box::new(drop),
-    };
-    let _worker = ArchiveWorker::spawn(station.archive, callbacks).unwrap();
+    let _worker = ArchiveWorker::spawn(station.archive, create_callbacks()).unwrap();
     let notices =
         std::iter::repeat_with(|| restored_disk.notices.recv_timeout(std::time::Duration::from_secs(60)).unwrap());
     let earlier = notices.take_while(|notice| *notice != Notice::UnindexedPacksChanged { has_unindexed_packs: false });
     assert_eq!(earlier.filter(|notice| matches!(notice, Notice::Recovered(_))).count(), 2);
+}
+
+#[test]
+fn a_read_succeeds_as_soon_as_the_location_returns() {
+    let (disk, objects) = (Disk::new(STATION), create_objects());
+    let station = Station::open(&disk, &objects);
+    station.pack_separately(0..2);
+    let Station { archive, store, .. } = station;
+    objects.set_faults(|| Fault::Unmounted);
+    archive.connect_location().unwrap_err();
+    let _worker = ArchiveWorker::spawn(archive, create_callbacks()).unwrap();
+    assert!(check_sample(&store, &create_sample(0)).is_err());
+    objects.set_faults(|| Fault::None);
+    check_sample(&store, &create_sample(0)).unwrap();
+    assert_eq!(list_corrupted(&disk), [0; 0]);
 }
