@@ -52,6 +52,8 @@ pub enum EntryKey {
     Conflicts,
     /// What a robot or satellite has lately been offered for relaying.
     RelayOffers,
+    /// When a station received the node's health record, if that was dated in the future.
+    HealthArrival(NodeId),
 }
 
 impl EntryKey {
@@ -80,6 +82,7 @@ impl EntryKey {
             Self::StationLosses => STATION_LOSSES_KEY.to_vec(),
             Self::Conflicts => b"C".to_vec(),
             Self::RelayOffers => b"O".to_vec(),
+            Self::HealthArrival(node) => [&b"h"[..], &node.0.to_be_bytes()].concat(),
         }
         .into()
     }
@@ -108,6 +111,7 @@ impl EntryKey {
             b'M' => Self::Missing(StreamId(bytes.try_get_u64().ok()?)),
             b'w' => Self::StationLosses,
             b'C' => Self::Conflicts,
+            b'h' => Self::HealthArrival(NodeId(bytes.try_get_u16().ok()?)),
             b'O' => Self::RelayOffers,
             _ => return None,
         })

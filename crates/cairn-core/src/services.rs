@@ -4,6 +4,7 @@
 //! payload to the cache class without writing that to disk. They return what they changed, and never call a role.
 
 use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::clock::is_in_future;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::header_storage::HeaderQuota;
 use cairn_model::message::Message;
@@ -220,6 +221,11 @@ impl Services {
                 self.persistence.write_entry_later(key)
             }
             Storage::DeferredOn(_) | Storage::DeferredOnCarriers | Storage::Volatile => {}
+        }
+        if (record.key.kind, self.context.role) == (RecordKind::HEALTH, Role::Station)
+            && is_in_future(spec::get_version_time(record.key.kind, record.version), self.context.now)
+        {
+            self.persistence.write_entry_later(EntryKey::HealthArrival(record.key.author));
         }
         forward_record(&self.context, &mut self.links, record, sender);
         self.insert_record(record, sender.map(|sender| self.links[sender].peer_role()));

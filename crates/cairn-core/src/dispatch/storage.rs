@@ -160,6 +160,7 @@ fn encode_entry(services: &Services, role: &dyn RoleHandler, key: &EntryKey) -> 
     match key {
         EntryKey::Record(key) => Some(services.records.get(*key)?.record.as_bytes().clone()),
         EntryKey::Conflicts => services.records.encode_conflicts(),
+        EntryKey::HealthArrival(node) => services.records.encode_health_arrival(*node),
         EntryKey::RelayOffers => Some(services.robot_relay.offers.encode_entry().into()),
         EntryKey::Position => services.location.encode_entry().map(Bytes::from),
         _ => role.encode_entry(services, key).map(Bytes::from),
@@ -178,7 +179,7 @@ pub fn restore_losses(services: &mut Services, role: &mut dyn RoleHandler, losse
 /// Restores the entries that the services own, and returns the others, for the role.
 pub fn restore_entries(services: &mut Services, entries: Vec<(Bytes, Bytes)>) -> Vec<(EntryKey, Bytes)> {
     let mut role_entries = Vec::new();
-    let mut position = None;
+    let (mut position, mut arrivals) = (None, Vec::new());
     for (key, value) in entries {
         match EntryKey::parse(&key) {
             Some(EntryKey::Record(_)) => {
@@ -189,12 +190,14 @@ pub fn restore_entries(services: &mut Services, entries: Vec<(Bytes, Bytes)>) ->
             Some(EntryKey::Conflicts) => {
                 RecordTable::decode_conflicts(value).for_each(|record| services.insert_record(&record, None))
             }
+            Some(EntryKey::HealthArrival(node)) => arrivals.push((node, value)),
             Some(EntryKey::Position) => position = Location::decode_entry(&value),
             Some(EntryKey::RelayOffers) => services.robot_relay.offers = RelayOffers::decode_entry(&value),
             Some(key) => role_entries.push((key, value)),
             None => {}
         }
     }
+    arrivals.into_iter().for_each(|(node, value)| services.records.restore_health_arrival(node, value));
     services.location = Location::restore(&services.context, &services.inventory, position);
     role_entries
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::OnceLock;
 
-use bytes::Bytes;
+use bytes::{Buf as _, Bytes};
 use cairn_model::Timestamp;
 use cairn_model::alias::{AliasSet, StreamId};
 use cairn_model::claim::Ancestry;
@@ -266,6 +266,22 @@ impl RecordTable {
             conflicts.push(added);
         }
         self.conflicts.extend(conflicts.drain(conflicts.len().saturating_sub(MAX_CONFLICT_COUNT)..));
+    }
+
+    /// Returns the value of [`crate::persistence::EntryKey::HealthArrival`]: the record's version, and its arrival.
+    pub fn encode_health_arrival(&self, node: NodeId) -> Option<Bytes> {
+        let received = self.get_singleton(RecordKind::HEALTH, node)?;
+        Some([received.record.version.to_be_bytes(), received.received_at.to_be_bytes()].concat().into())
+    }
+
+    /// The inverse, once the records are restored. A start would otherwise make such a report look new.
+    pub fn restore_health_arrival(&mut self, node: NodeId, mut value: Bytes) {
+        if let Some(received) = self.records.get_mut(&RecordKey { kind: RecordKind::HEALTH, subject: 0, author: node })
+            && value.try_get_u64() == Ok(received.record.version)
+            && let Ok(received_at) = value.try_get_i64()
+        {
+            received.received_at = received.received_at.min(received_at);
+        }
     }
 
     /// Notes that a peer still spreads the record.

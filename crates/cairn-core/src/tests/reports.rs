@@ -2,9 +2,10 @@
 
 use cairn_model::claim::Receipt;
 use cairn_model::message::{ClockReading, Message};
+use cairn_model::record::RecordKind;
 use prost::Message as _;
 
-use crate::status::{DriverReport, Releases};
+use crate::status::{DriverReport, Health, Releases};
 use crate::tests::harness::*;
 
 const HOUR_MS: i64 = 3_600_000;
@@ -48,4 +49,19 @@ fn a_release_is_reported_in_its_pass_and_a_step_back_removes_its_time() {
     assert_eq!(get_releases(&robot), Releases { count: 2, last_at: Some(START + 2000) });
     robot.reopen_link(STATION, -2 * HOUR_MS);
     assert_eq!(get_releases(&robot), Releases { count: 2, last_at: None });
+}
+
+#[test]
+fn a_report_from_the_future_keeps_the_time_of_its_arrival_through_restarts() {
+    let mut station = Harness::new(STATION);
+    station.open_link(SATELLITE);
+    let (received_at, reported_at) = (station.now, station.now + 5 * HOUR_MS);
+    let health = Health { reported_at, ..Health::default() };
+    station.pass_record(SATELLITE, &sign_record(RecordKind::HEALTH, 0, ROBOT, reported_at as u64, &health));
+    for _ in 0..3 {
+        station.advance_clock(2 * HOUR_MS);
+        station.restart_node();
+        let report = station.node.list_fleet_health().into_iter().find(|report| report.node == ROBOT);
+        assert_eq!(report.unwrap().received_at, received_at);
+    }
 }
