@@ -471,14 +471,14 @@ A model ran 8f0af5fc (dev profile) on real processes, each seed once, on 4 share
 | `tools.audit --object-storage` | 5102 | **Failed** `stations_retain`, `listed_payloads` and `two_cycles`, in 154 cases, all of them status 503 |
 | A load script outside this repository, with operator changes: all faults; no terrestrial links; overlapping losses with small stores | 5103 to 5105 | 2,198 puts and 55 manifests. Two of its checks were outdated. |
 
-**Open: an archive's outage outlasts its cause by up to 10 s.** After a failed connection, reads fail without a request until the next attempt, whose backoff reaches `MAX_RETRY_DELAY`. The volume returned after 14 s, just after the attempt at 12.6 s,
-and reads resumed at 22.8 s. Release 0.4.0 fails the same seed in 171 cases. A shorter backoff for that one timer should end it, and was not tried.
+**An archive's outage outlasted its cause by up to 10 s.** After a failed connection, reads fail without a request until the next attempt, whose backoff reaches `MAX_RETRY_DELAY`. The volume returned after 14 s, just after the attempt at 12.6 s,
+and reads resumed at 22.8 s. Release 0.4.0 fails the same seed in 171 cases. It is [fixed](archive-outage-outlasts-cause.md).
 
 **The outdated checks.** One expected a revoked robot's unconfirmed corrections to mark other robots' observations (979 cases); with the documented rule, none remains. The other took `manifest_number` for the newest page's,
 and so reported one observation that an undo had restored 0.1 s before its manifest was complete.
 
 **Claims.** Both checkers compare a claim only with what its own station held. A further check of the load script's records required every hazard that any two stations held `complete_delay_s` before `complete_through`: 17,582 claims, and no omission.
-`tools.audit` still lacks that check.
+`tools.audit` has since got it as `check_saved_hazards`.
 
 **A root without its pages.** A retraction, by id and by period, was undone, and the new manifest reached the nodes in stages: only its root, then a satellite and a robot, then one station, then all. No answer with the new number passed its check without the hazard.
 Answers with the old number pass without it for as long as the page is missing, and only the status warns.

@@ -130,6 +130,40 @@ def check_complete_through(history: History) -> Verdicts:
         yield not missing_ids and not is_ahead, (survey.node, survey.start_s, survey.subject, coverage, missing_ids)
 
 
+def check_saved_hazards(history: History) -> Verdicts:
+    """An answer lists each distinct observation that any two stations had listed `complete_delay_s` before its claim.
+
+    One of them may have lost it since, except by a rollback, which nobody need have noticed.
+    """
+    listing_times_s = index_listing_times(history)
+
+    def is_saved(observation_id: str, saved_s: float, end_s: float) -> bool:
+        losses = [
+            history.list_losses(station, observation_id, max(times_s) - CYCLE_S, end_s)
+            for station in STATIONS
+            if (times_s := [time_s for time_s in listing_times_s[station].get(observation_id, []) if time_s < saved_s])
+        ]
+        holder_count = sum(all(loss.kind != "rollback" for loss in station_losses) for station_losses in losses)
+        return holder_count >= 2 and not all(losses)
+
+    for survey in list_surveys(history):
+        coverage = survey.response["coverage"][DISTINCT_KIND]
+        # A claim of release 0.4.0 states no delay, and covers only its own station.
+        if coverage.get("complete_delay_s") is None:
+            continue
+        since_s, through_s = parse_time_s(coverage["complete_since"]), parse_time_s(coverage["complete_through"])
+        lead_s = compute_undetected_lead_s(history, coverage["complete_station"], survey)
+        saved_s = min(through_s - lead_s, survey.start_s) - coverage["complete_delay_s"] - SKEW_DELAY_S
+        missing_ids = [
+            observation_id
+            for observation_id in history.puts.keys() - collect_ids(survey)
+            if is_distinct_in_area(header := history.puts[observation_id].request, survey.subject)
+            and parse_time_s(header["captured_at"]) > since_s
+            and is_saved(observation_id, saved_s, survey.end_s)
+        ]
+        yield not missing_ids, (survey.node, survey.start_s, survey.subject, coverage, missing_ids)
+
+
 def check_final_completeness(history: History) -> Verdicts:
     """After the faults, every answer of a robot is complete through a time at most two cycles ago."""
     for survey in list_surveys(history):

@@ -76,6 +76,7 @@ MUTATIONS: dict[checks.Check, Mutation] = {
     checks.check_final_status: update_response("final_status", lambda _: {"catching_up": True}),
     answer_checks.check_answer_counts: drop_sampled_ids("survey", "ids"),
     answer_checks.check_complete_through: drop_sampled_ids("survey", "pending_ids"),
+    answer_checks.check_saved_hazards: drop_sampled_ids("survey", "pending_ids"),
     answer_checks.check_final_completeness: update_coverage({"complete_through": None}),
     answer_checks.check_watches: drop_sampled_ids("watch", "ids"),
     answer_checks.check_ages: update_coverage({"newest_age_s": 0}),
