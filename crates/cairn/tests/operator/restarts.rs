@@ -59,6 +59,8 @@ fn start_releases_nothing_on_the_receipt_of_a_station_that_was_revoked_since_the
     workspace.wait_until("rover", "status", |status| status["backlog"]["count"] == 1);
     drop(north);
     workspace.wait_until("rover", "status", |_| workspace.0.path().join("rover/received.records").exists());
+    // The status precedes the commit. An intent is acknowledged after a later one.
+    workspace.run_command(&format!("intent set next --ids {id} --expected-at 10m --config rover"));
     drop(rover);
     // Only the store has the revocation, as after an upgrade from release 0.3.0.
     fs::remove_file(workspace.0.path().join("rover/received.records")).unwrap();
