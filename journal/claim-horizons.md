@@ -63,3 +63,4 @@ That rose to 333 MB later, in the commits among which the simulator began to cha
 
 `tests/simulator/claims.rs` (cairn-testbed) compares every claim with the saved hazards. Nine of its first ten tests failed before the change; that of two lost disks passed, because a restarted station then never claimed.
 `tests/faults/claims.rs` (cairn) has the ring of six, the return and the two losses on real processes.
+Another model ran those with the executable of 0.4.0. The ring times out without a claim, and the cut-off station claims on. The two losses pass there, and so guard only the new rules.

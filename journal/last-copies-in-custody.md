@@ -35,7 +35,9 @@ A named capture used to precede last copies, and now follows them. [Second copie
 **A failed attempt.** Captures no longer displace copies with one receipt, so the limit on downloads at first counted those too. In seed 12101558 a robot then took nothing from two passes, for 85 s and 60 s, which breaks promise 4.
 The limit again counts only copies without a receipt. So while one station runs, downloads can fill a new robot: on real processes one held 29 copies at risk, and refused every capture.
 A second attempt counted all, but allowed each link's first payload. That robot then held 25, and took 4 captures. But the limit also blocks relays: regression 109483 lost 43.3 observations per run in place of 41.0,
-three of them on a route with room at run seed 6. It was withdrawn. Exempting relays is untried.
+three of them on a route with room at run seed 6. It was withdrawn.
+A third attempt exempted uploads and required relays. In the 40 of these scenarios whose refusals had grown most, it refused 1,861 captures in place of 1,898, and lost 5 observations in place of 8. Regression 109483 lost 41.4 per run in place of 41.8,
+but at 5 of 24 run seeds, against none, the checker then found a route with room for a lost one. The two that were traced are lost without the limit too, so the limit probably only leaves that room. That small gain did not justify changing the check, and it was withdrawn too.
 
 **Result.** 0.4.0 wrote the scenarios of search seeds 12100000 to 12102999, and both builds simulated those files at the same run seeds.
 The new build also had other fixes of 0.5.0, and lacked the last two of uploads. With those, the 29 scenarios in which 0.4.0 loses anything lose 236 (paired standard error 9). So this design has not measurably changed the losses.

@@ -289,6 +289,58 @@ fn claims_cover_the_saved_hazards_under_random_cuts_and_one_lost_disk() {
     }
 }
 
+/// `CLAIM_SEEDS=COUNT` runs more seeds of a test.
+fn iter_rngs(default_count: u64) -> impl Iterator<Item = rand_chacha::ChaCha8Rng> {
+    let count = std::env::var("CLAIM_SEEDS").map_or(default_count, |text| text.parse().unwrap());
+    (0..count).map(rand_chacha::ChaCha8Rng::seed_from_u64)
+}
+
+fn build_random_fleet(rng: &mut impl RngExt) -> (Scenario, u16, Vec<(u16, u16)>) {
+    let station_count = rng.random_range(3..=5);
+    let mesh = (0..station_count).flat_map(|right| (0..right).map(move |left| (left, right)));
+    let links = if rng.random() { mesh.collect() } else { list_ring_links(station_count) };
+    (build_fleet(station_count, &links, 7000.0), station_count, links)
+}
+
+#[test]
+fn claims_cover_the_saved_hazards_if_a_partition_hides_a_death_and_a_wipe() {
+    for mut rng in iter_rngs(6) {
+        let (mut scenario, station_count, links) = build_random_fleet(&mut rng);
+        let side_count = rng.random_range(2..station_count);
+        for (left, right) in links.into_iter().filter(|(left, right)| (*left < side_count) != (*right < side_count)) {
+            scenario =
+                cut_link(scenario, left, right, rng.random_range(1000.0..1500.0)..rng.random_range(3000.0..4000.0));
+        }
+        let dead = rng.random_range(0..side_count);
+        scenario = add_fault(scenario, get_station(dead), rng.random_range(1000.0..4000.0)..FOREVER, FaultKind::Kill);
+        let (wiped, start_s) =
+            ((dead + rng.random_range(1..side_count)) % side_count, rng.random_range(1000.0..4000.0));
+        let period = start_s..start_s + rng.random_range(1.0..600.0);
+        scenario = add_fault(scenario, get_station(wiped), period, FaultKind::Wipe);
+        let (restarted, start_s) = (rng.random_range(side_count..station_count), rng.random_range(1600.0..5000.0));
+        Checks::simulate(&add_fault(scenario, get_station(restarted), start_s..start_s + 30.0, FaultKind::Kill), 0.0);
+    }
+}
+
+#[test]
+fn claims_resume_after_any_restarts_and_wipes_that_follow_a_death() {
+    for mut rng in iter_rngs(6) {
+        let (mut scenario, station_count, _) = build_random_fleet(&mut rng);
+        let dead = rng.random_range(1..station_count - 1);
+        scenario = add_fault(scenario, get_station(dead), 1000.0..FOREVER, FaultKind::Kill);
+        let running = Vec::from_iter((0..station_count).filter(|index| *index != dead));
+        // A repair lasts a cycle before it can repair another station.
+        for (start_s, kind) in
+            [(1060.0, FaultKind::Wipe), (1900.0, FaultKind::Kill), (3500.0, FaultKind::Wipe), (4300.0, FaultKind::Kill)]
+        {
+            let (station, start_s) =
+                (running[rng.random_range(0..running.len())], start_s + rng.random_range(0.0..400.0));
+            scenario = add_fault(scenario, get_station(station), start_s..start_s + rng.random_range(1.0..300.0), kind);
+        }
+        Checks::simulate(&scenario, 0.0).assert_results(6300.0..FOREVER, true);
+    }
+}
+
 #[test]
 fn late_state_of_a_station_whose_clock_is_ahead_does_not_count_as_recent() {
     let mut scenario = build_fleet(3, &list_ring_links(3), 7000.0);
@@ -316,8 +368,8 @@ fn survivor_of_two_stations_claims_again_after_its_clock_has_stepped_back() {
     Checks::simulate(&scenario, 0.0).assert_results(1000.0..FOREVER, true);
 }
 
-#[test]
-fn full_station_keeps_claiming_after_streams_have_retired_without_it() {
+/// The last station is full, and down during `downtime`.
+fn check_full_station_with_retired_streams(downtime: Range<f64>) {
     let mut scenario = build_fleet(3, &list_ring_links(3), 12_000.0);
     scenario.nodes[get_station(2).index()].storage_bytes = 20_000_000;
     scenario.observations.truncate(40);
@@ -325,6 +377,7 @@ fn full_station_keeps_claiming_after_streams_have_retired_without_it() {
     for start_s in (1..20).map(|index| f64::from(index) * 2.0 * STEP_S + 50.0) {
         scenario = add_fault(scenario, SCOUT, start_s..start_s + 10.0, FaultKind::Kill);
     }
+    scenario = add_fault(scenario, get_station(2), downtime, FaultKind::Kill);
     let passes_last_check = |page_stream_count| {
         let mut options = SimulationOptions::default();
         options.tuning.restoration_page_stream_count = page_stream_count;
@@ -334,4 +387,16 @@ fn full_station_keeps_claiming_after_streams_have_retired_without_it() {
     };
     assert!(passes_last_check(100), "the control fails its check");
     assert!(passes_last_check(2), "a full station that has every header lacks history");
+}
+
+#[test]
+fn full_station_keeps_claiming_after_streams_have_retired_without_it() {
+    check_full_station_with_retired_streams(3000.0..3100.0);
+}
+
+/// An open bug: no state lists the old payloads of a retired stream, and a full station takes no further page of them.
+#[test]
+#[should_panic(expected = "a full station that has every header lacks history")]
+fn full_station_keeps_claiming_after_streams_have_retired_during_its_downtime() {
+    check_full_station_with_retired_streams(2500.0..6000.0);
 }

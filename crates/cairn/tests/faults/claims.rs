@@ -112,7 +112,6 @@ async fn cut_off_station_stops_claiming_and_gets_old_headers_first_at_its_return
     rover.declare_intent().await;
     wait_for_new_claim(&fleet, rover, &[]).await;
     fleet.disconnect_peers(last, [first, second]);
-    wait_for_unheard(last, &["station-0", "station-1"]).await;
     let (cut_at, mut ids) = (fleet.get_time(), Vec::new());
     for seed in 0..40 {
         let mut capture = Capture::new(seed, 25 * PAYLOAD_BYTES, 0.5);
@@ -121,6 +120,7 @@ async fn cut_off_station_stops_claiming_and_gets_old_headers_first_at_its_return
     }
     second.wait_until_stored(&ids).await;
     assert_no_claim(rover, cut_at).await;
+    wait_for_unheard(last, &["station-0", "station-1"]).await;
     assert!(!is_complete_through(&query_area(last).await, cut_at, &ids));
 
     // The payloads then take over 30 cycles.
