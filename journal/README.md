@@ -136,6 +136,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [Abandoned dials jammed a slow link for good](abandoned-dials-jam-slow-link.md)
 - [An abandoned enrolment of 0.3.0 locked out a published robot](abandoned-enrolment-displaces-published-node.md)
 - [An accelerated cluster of 100 robots missed the 20 s](accelerated-cluster-misses-first-payloads.md)
+- [An archive's outage outlasted its cause by up to 10 s](archive-outage-outlasts-cause.md)
 - [An old backup hid the number of a readmission](backup-hides-readmission.md)
 - [A revocation from a backup reverted the areas](backup-reverts-areas.md)
 - [A box that ended at the antimeridian missed positions on it](box-misses-antimeridian-position.md)
