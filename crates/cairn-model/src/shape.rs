@@ -4,6 +4,7 @@
 //! sphere of [`crate::grid::EARTH_RADIUS_M`]. A shape may cross the antimeridian: its longitudes then continue past 180
 //! or -180, and every other point is shifted by 360 degrees to the same side before a comparison.
 
+mod bitmap;
 mod centres;
 pub mod cover;
 mod distance;
@@ -14,6 +15,7 @@ mod raster;
 
 use geo::{Coord, Intersects, Line, LineString, Polygon, Rect};
 
+pub use self::bitmap::GroundBitmap;
 pub use self::centres::to_unit_vector;
 pub use self::distance::{METRES_PER_DEGREE, compute_distance_m};
 use self::distance::{Neighbourhood, find_nearest_point};

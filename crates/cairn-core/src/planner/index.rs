@@ -156,7 +156,7 @@ impl TileIndex {
         if !self.collapse_timer.poll(now, period_ms) {
             return;
         }
-        self.scans.clear_results();
+        self.scans.clear_unused_results();
         let future_tiles: BTreeSet<_> = self.future_items.values().flat_map(|item| iter_tiles(item)).collect();
         for (_, entry) in self.tiles.iter_mut().filter(|(tile, _)| !future_tiles.contains(tile)) {
             entry.candidates.collapse_if_unused();

@@ -85,24 +85,6 @@ pub fn mark_visible(figures: &Figures, footprints: &mut [StackedFootprint]) {
     }
 }
 
-/// Returns for each of `footprints`, which are indexes of `figures`, about the area near the ground that it covers and no
-/// earlier one does. It tests one point in each square of `square_size_m`.
-pub fn measure_visible_areas_m2(figures: &Figures, footprints: &[u32], square_size_m: f64) -> Vec<f64> {
-    let mut areas_m2 = vec![0.0; figures.len()];
-    let settings = Settings { leaf_size_m: square_size_m, ground_margin_m: 0.0, footprint_margin_m: 0.0 };
-    Quadtree::visit_squares(figures, footprints.iter().copied(), settings, |tree, square| {
-        let is_uniform = !square.has_footprints() || (square.is_covered() && tree.iter_footprints(square).count() == 1);
-        if square.level > 0 && !is_uniform {
-            return Descent::All;
-        }
-        if let Some(index) = tree.find_central_footprint(square) {
-            areas_m2[index as usize] += square.get_area_m2();
-        }
-        Descent::None
-    });
-    footprints.iter().map(|index| areas_m2[*index as usize]).collect()
-}
-
 /// The points at which shares of one ground are measured. Equal grounds have equal points.
 #[derive(Clone, Copy, Debug)]
 pub struct GroundSample {

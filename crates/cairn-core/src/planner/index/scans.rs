@@ -4,6 +4,7 @@
 //! of some ground. A request by area selects the visible scans. They are those of a default answer, and are computed only
 //! for the tiles that a request names. See journal/scans-by-footprint.md.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use cairn_model::Timestamp;
@@ -13,18 +14,18 @@ use cairn_model::footprint::get_search_margin_m;
 use cairn_model::grid::Tile;
 use cairn_model::item::Item;
 use cairn_model::prefetch::prefetch_shared;
-use cairn_model::shape::cover::{StackedFootprint, mark_visible, measure_visible_areas_m2};
-use cairn_model::shape::{Figures, Shape, get_max_tile_radius_m};
+use cairn_model::shape::{GroundBitmap, get_max_tile_radius_m};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::candidate::{Candidate, Scoring, append_values};
 
 /// The hidden scans of a tile are dropped when it has this many, and again whenever that has doubled.
 const MIN_PRUNED_LENGTH: usize = 256;
-/// Bounds the work that a flood causes. The less valuable scans of a kind and tile count as visible, without an area.
-const MAX_COMPARED_COUNT: usize = 8192;
-/// Areas are measured in squares of this share of a cell's edge: 30 m at resolution 10.
-const SQUARE_EDGE_SHARE: f64 = 0.4;
+/// Bounds the [work](GroundBitmap::work) for one kind in one tile, to that of about 12,000 typical scans. The less valuable
+/// scans then count as visible, without an area.
+const MAX_WORK: usize = 20_000_000;
+/// Pixels are 1.4 m wide at resolution 10, so that any ground of 2 m in diameter contains the centre of one.
+const PIXELS_PER_CELL_EDGE: f64 = 54.0;
 
 /// What orders the scans of an index.
 #[derive(Clone, Copy)]
@@ -61,6 +62,8 @@ struct TileScans {
     items: Vec<Arc<Item>>,
     pruned_length: usize,
     visible: OnceLock<Box<[VisibleScan]>>,
+    /// Whether `visible` was read since the last [`ScanIndex::clear_unused_results`].
+    is_used: AtomicBool,
 }
 
 /// The items of kinds that are not distinct, by each tile that they touch.
@@ -71,21 +74,17 @@ pub fn iter_touched_tiles(item: &Item) -> impl Iterator<Item = Tile> {
     item.get_touched_cells().iter_tiles().map(|(tile, _)| tile)
 }
 
-/// Returns a disc around `tile`. Those of the tiles that a footprint touches contain all of it.
-fn create_ground(tile: Tile, order: ScanOrder) -> Shape {
-    let resolution = order.scoring.model.resolution;
-    Shape::from_disc(tile.get_centre(), get_max_tile_radius_m(resolution) + get_search_margin_m(resolution))
-}
-
-/// Returns the visible members of `items` on `ground`, each with its area in m² if `square_size_m` is set. `occluders` only
-/// hide others.
+/// Returns those of `items` that are visible in or near `tile`, each with that area in m². `occluders` only hide others.
 fn select_visible<'a>(
-    ground: &Shape,
+    tile: Tile,
     items: &'a [Arc<Item>],
     occluders: &[&'a Arc<Item>],
     order: ScanOrder,
-    square_size_m: Option<f64>,
 ) -> Vec<(&'a Arc<Item>, f64)> {
+    let resolution = order.scoring.model.resolution;
+    // The squares of the tiles that a footprint touches contain all of it.
+    let half_size_m = get_max_tile_radius_m(resolution) + get_search_margin_m(resolution);
+    let pixel_size_m = resolution.edge_length_m() / PIXELS_PER_CELL_EDGE;
     items.iter().for_each(prefetch_shared);
     let flagged = items.iter().map(|item| (item, false)).chain(occluders.iter().map(|item| (*item, true)));
     let mut stack: Vec<_> =
@@ -98,21 +97,12 @@ fn select_visible<'a>(
     });
     let mut visible = Vec::new();
     for of_kind in stack.chunk_by(|left, right| left.0 == right.0) {
-        let (compared, excess) = of_kind.split_at(of_kind.len().min(MAX_COMPARED_COUNT));
-        let mut figures = Figures::with_capacity(ground, compared.len());
-        let mut footprints = Vec::with_capacity(compared.len());
-        for &(.., item, is_visible) in compared {
-            footprints.push(StackedFootprint { figure_index: figures.add_footprint(item.get_footprint()), is_visible });
+        let footprints = of_kind.iter().filter(|(.., is_occluder)| !is_occluder).map(|entry| entry.2.get_footprint());
+        let mut bitmap = GroundBitmap::new(tile.get_centre(), half_size_m, pixel_size_m, footprints);
+        for &(.., item, is_occluder) in of_kind {
+            let area_m2 = (bitmap.work() < MAX_WORK).then(|| bitmap.paint_footprint(item.get_footprint())).flatten();
+            visible.extend((!is_occluder && area_m2 != Some(0.0)).then_some((item, area_m2.unwrap_or(0.0))));
         }
-        mark_visible(&figures, &mut footprints);
-        let (entries, indexes): (Vec<_>, Vec<_>) = std::iter::zip(compared, footprints)
-            .filter_map(|(entry, footprint)| footprint.is_visible.then_some((entry, footprint.figure_index)))
-            .unzip();
-        let areas_m2 = square_size_m.map(|size_m| measure_visible_areas_m2(&figures, &indexes, size_m));
-        let measured =
-            entries.into_iter().chain(excess).zip(areas_m2.into_iter().flatten().chain([0.0].into_iter().cycle()));
-        visible
-            .extend(measured.filter(|((.., is_occluder), _)| !is_occluder).map(|(entry, area_m2)| (entry.2, area_m2)));
     }
     visible
 }
@@ -125,7 +115,7 @@ impl ScanIndex {
             // The results of the neighbouring tiles stay, because a new scan makes no other visible.
             scans.visible.take();
             if scans.items.len() >= MIN_PRUNED_LENGTH.max(2 * scans.pruned_length) {
-                let visible = select_visible(&create_ground(tile, order), &scans.items, &[], order, None);
+                let visible = select_visible(tile, &scans.items, &[], order);
                 scans.items = visible.into_iter().map(|(item, _)| item.clone()).collect();
                 scans.pruned_length = scans.items.len();
             }
@@ -163,9 +153,13 @@ impl ScanIndex {
         }
     }
 
-    /// Frees the results of [`Self::get_visible`].
-    pub fn clear_results(&mut self) {
-        self.0.values_mut().for_each(|scans| drop(scans.visible.take()));
+    /// Frees the results of [`Self::get_visible`] that were not read since the last call.
+    pub fn clear_unused_results(&mut self) {
+        for scans in self.0.values_mut() {
+            if !std::mem::take(scans.is_used.get_mut()) {
+                scans.visible.take();
+            }
+        }
     }
 
     /// Returns the scans that touch `tile`, without some of the hidden ones.
@@ -175,22 +169,17 @@ impl ScanIndex {
 
     pub fn get_visible(&self, tile: Tile, order: ScanOrder) -> &[VisibleScan] {
         let Some(scans) = self.0.get(&tile) else { return &[] };
+        scans.is_used.store(true, Ordering::Relaxed);
         scans.visible.get_or_init(|| {
-            let (ground, resolution) = (create_ground(tile, order), order.scoring.model.resolution);
-            let is_near = ground.build_proximity_filter(get_search_margin_m(resolution));
             let mut aliases: FxHashSet<_> = scans.items.iter().map(|item| item.alias).collect();
             let neighbors = tile.list_neighbors().into_iter().flat_map(|tile| self.get_items(tile));
-            let occluders: Vec<_> =
-                neighbors.filter(|item| is_near(item.position.to_coord()) && aliases.insert(item.alias)).collect();
-            let square_size_m = SQUARE_EDGE_SHARE * resolution.edge_length_m();
+            let occluders: Vec<_> = neighbors.filter(|item| aliases.insert(item.alias)).collect();
+            let cell_area_m2 = order.scoring.model.resolution.area_m2();
             let to_scan = |(item, area_m2): (&Arc<Item>, f64)| VisibleScan {
                 candidate: order.create_candidate(item, tile),
-                area_cells: (area_m2.min(item.get_footprint().estimate_area_m2()) / resolution.area_m2()) as f32,
+                area_cells: (area_m2 / cell_area_m2) as f32,
             };
-            select_visible(&ground, &scans.items, &occluders, order, Some(square_size_m))
-                .into_iter()
-                .map(to_scan)
-                .collect()
+            select_visible(tile, &scans.items, &occluders, order).into_iter().map(to_scan).collect()
         })
     }
 }

@@ -16,7 +16,7 @@ use cairn_model::grid::{CellMask, Tile};
 use cairn_model::item::Item;
 use cairn_model::value::{KindId, KindSet, ValueModel};
 
-use super::{RequestedItem, RequestedPayloads, limit_source_shares};
+use super::payloads::{RequestedItem, RequestedPayloads, limit_source_shares};
 use crate::config::NodeConfig;
 use crate::planner::demand::RobotDemand;
 use crate::planner::index::{Candidate, TileIndex};
@@ -101,9 +101,9 @@ impl RequestedPayloads {
                 unmet.add_cells((kinds.0 != 0).then_some((*tile, *mask)).into_iter(), kinds);
             }
         }
-        let mut held: AliasSet = unmet.iter_scans(cache).collect();
-        held.insert_all(&self.held);
-        Self { held, ..unmet }
+        unmet.held = unmet.iter_scans(cache).collect();
+        unmet.held.insert_all(&self.held);
+        unmet
     }
 }
 
@@ -190,7 +190,7 @@ impl<'a, 'b> ScanRanking<'a, 'b> {
         limit_source_shares(&mut ranked, self.config);
         ranked.retain_mut(|requested| {
             let scan = gains[gains.partition_point(|scan| scan.candidate.alias() < requested.item.alias)];
-            let score = to_score(requested.gain.max(scan.ground_gain), requested.size_bytes);
+            let score = to_score(requested.gain.max(scan.ground_gain), scan.candidate.size_bytes);
             *requested = RequestedItem::new(scan.candidate, requested.gain.max(scan.ordering_gain));
             score > self.min_score
         });

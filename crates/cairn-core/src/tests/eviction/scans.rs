@@ -260,3 +260,37 @@ fn full_robot_evicts_the_scans_of_other_ground_before_the_wide_scan_of_its_inten
         [false, true]
     );
 }
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_time_to_find_the_visible_scans_of_a_tile() {
+    let fleet = create_scan_config(STATION).fleet;
+    for (scan_count, vertex_count, spread_m) in
+        [(200, 0, 1000.0), (2000, 0, 1000.0), (2000, 64, 1000.0), (2000, 64, 2.0), (20_000, 0, 0.0)]
+    {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let draw_footprint = |sequence| {
+            // Without a spread, the scans are points, so none hides another.
+            let (spread_m, radius_m) =
+                if spread_m > 0.0 { (spread_m, random.random_range(100.0..102.0)) } else { (1000.0, 0.0) };
+            let [east_m, north_m] = [(); 2].map(|()| random.random_range(-spread_m..spread_m));
+            let angles =
+                (0..vertex_count).map(|index| f64::from(index) * std::f64::consts::TAU / f64::from(vertex_count));
+            let ring =
+                angles.map(|angle| create_position(east_m + radius_m * angle.cos(), north_m + radius_m * angle.sin()));
+            let outline = (vertex_count > 0).then(|| Outline::Polygon { rings: vec![ring.collect()] });
+            let footprint =
+                Footprint { position: create_position(east_m, north_m), radius_m, outline: outline.as_ref() };
+            create_scan(sequence, footprint, random.random_range(0..48 * HOUR_MS))
+        };
+        let scans = Vec::from_iter((0..scan_count).map(draw_footprint));
+        let started_at = std::time::Instant::now();
+        let index = TileIndex::from_items(&scans, &fleet);
+        let (insertion_time, tiles) = (started_at.elapsed(), index.list_tiles());
+        let visible_count: usize = tiles.iter().map(|tile| index.get_visible_scans(*tile).len()).sum();
+        let (search_time, tile_count) = (started_at.elapsed() - insertion_time, tiles.len());
+        println!(
+            "{scan_count} scans of {vertex_count} vertices within {spread_m} m: {insertion_time:.1?} to insert, and {search_time:.1?} to find {visible_count} in {tile_count} tiles"
+        );
+    }
+}
