@@ -25,3 +25,7 @@ We rejected giving satellites the whole plan: it is 60 times their slice, on the
 | That, at 100 Mbit/s in place of 1.5 | 0.865 | 3.52 | 20.0 | 376 |
 
 Custody gains a minute and no recall. We kept it without a margin because it is the only route of a satellite whose stations are down. The horizon, the period and the credit were not tuned.
+
+## Test
+
+`crosslink_carries_custody_and_only_the_copies_that_a_robot_needs` runs real processes. With the executable of 0.4.0, all ten observations cross before any robot asks for them.

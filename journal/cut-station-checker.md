@@ -12,16 +12,16 @@ overdue observation when scaled, and up to 12,000 at full size. So in a workload
 
 | Option | Scaled check, CPU s |
 | --- | --- |
-| None | About 340 |
+| None | About 340, by the difference of two runs |
 | (Not built: skip the published search where the working arrival has not moved. At most half.) | |
 | (Not built: search again only when the last route has left. The first hop is often terrestrial, and has always just left.) | |
 | A lower bound of the deadline from a table of arrivals that ignores volume | 33 |
 | **The table omits air time that custody fills, and a second bound searches once per step** | **1.7** |
 
 The two changes of the last row were not measured apart. With the first table, 648 observations still took the exact search, and nine tenths of the time.
-`residual/bound.rs` has the argument. A bound can only clear a deadline; all others take the unchanged search.
+`residual/bound.rs` has the argument. A second model checked it against `extend_for_faults`. A bound can only clear a deadline; all others take the unchanged search.
 
 ## That no verdict changed
 
-A seeded test compares both bounds with the exact deadline for drawn holders, sizes and loads. `cairn check --json` gave the same bytes before and after on the recorded scaled run,
-also with most of the scenario's faults removed afterwards, so that deadlines expire: with a fortieth of them, both found the same number of late observations, 131.
+A seeded test compares both bounds with the exact deadline for drawn holders, sizes and loads. `cairn check --json` gave the same verdicts before and after on the recorded scaled run,
+and the same bytes with most of the scenario's faults removed afterwards, so that deadlines expire: with a fortieth of them, both found 131 late observations (42 CPU s before, 26 after), and with a tenth none (115 and 18).

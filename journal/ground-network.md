@@ -29,6 +29,8 @@ The three parts of the second row were not measured apart. `ring` relays nothing
 
 It stays 0.04 below `field` on this seed, whose dead station is the only one in Antarctica. We expected stations to plan with its passes, and robots' leases to count on them.
 But removing those passes from the plan, which is the most that any node could learn, gave 0.707, and the death without the wipe and the restarts 0.709. So the loss is that station's capacity, and we built nothing for it.
+Its cleared share of 0.37 has the same cause: only 0.40 of the entries have a route from a running station through one satellite within the hour, against 0.73 if no station fails.
+Claims that also travelled from satellite to robot to satellite could reach 0.56.
 
 A station that was catching up decoded every archive summary for each message, which was over a quarter of a profile. They are now decoded once. CPU time of `degraded`: 364 s before, 183 s after all changes, against 158 s for `field`.
 
@@ -78,14 +80,16 @@ Full-size `no-backbone`, seed 90417. The late observations that we read were all
 | A robot states what it can pass on | 21 | 0.959 |
 | (Not kept: with the later changes, neighbours get a sixteenth of a relaying robot's pass, not an eighth) | 37 | 0.957 |
 
-That uplink was full, but 17 of its 73 MB did not count under rule B. We blamed the copies for neighbours, wrongly. Its relays were two cycles old, so the best age had risen, probably because one station lacked a few old observations, and most copies of that age had arrived.
-Taking the lag from the oldest epoch in which a quarter of the uploads are missing is the next thing to try.
+That uplink was full, but 17 of its 73 MB did not count under rule B. We blamed the copies for neighbours, and then the best age. The cause was [receipts that the satellite applied late](late-receipts-waste-robot-passes.md).
 
 ## Level-triggered plans
 
 A plan is outdated once the generation of the index, of the held payloads or of the demands and requests has changed. That replaced six calls that invalidated plans on single events, and adds evictions, which had none.
 A plan for a robot leaves out new payloads, which join it one by one. A satellite compares each route to a station with its custody every 2 s, which replaced three events and a timer.
-It cured none of the scenarios of the fault search that are expected to fail. Robots' uploads and the links between stations still plan on events and periods.
+It cured none of the scenarios of the fault search that are expected to fail.
+
+A robot's link that has no upload compares itself with the custody every 5 s. In 120 random fleets, that found an observation that no event had queued three times.
+The events stay, because they also rank again what is queued, and spare a capture those 5 s.
 
 ## Tests
 

@@ -1,4 +1,4 @@
-//! Stations whose terrestrial links are not a full mesh.
+//! Stations whose terrestrial links are not a full mesh, and satellites that are linked to each other.
 
 use cairn_model::fleet::{NodeId, Role};
 use cairn_testbed::scenario::ContactRow;
@@ -31,4 +31,26 @@ async fn chain_of_six_stations_replicates_without_relays() {
     second_satellite.wait_for_pass().await;
     let relayed = second_satellite.read_stored_ids();
     assert_eq!(ids.iter().filter(|id| relayed.contains(*id)).count(), 0);
+}
+
+/// The rover's satellite meets neither the scout nor any station.
+#[tokio::test(flavor = "multi_thread")]
+async fn crosslink_carries_custody_and_only_the_copies_that_a_robot_needs() {
+    let mut scenario = build_scenario(2, 2, 2);
+    let backbone = *scenario.contacts.iter().find(|contact| contact.node_a == NodeId(4)).unwrap();
+    scenario.contacts.retain(|contact| !matches!((contact.node_a.0, contact.node_b.0), (0, 3) | (1, 2) | (3, _)));
+    scenario.contacts.insert(0, ContactRow { node_a: NodeId(2), node_b: NodeId(3), ..backbone });
+    let fleet = Fleet::start(scenario).await;
+    let [scout, rover, _, second_satellite] = fleet.get_nodes();
+    // Stations may request relays for these, while their link is still opening.
+    fleet.wait_until_saved(scout, &scout.put_captures(0..1).await).await;
+
+    let ids = scout.put_captures(1..11).await;
+    fleet.wait_until_saved(scout, &ids).await;
+    let crossed = second_satellite.read_stored_ids();
+    assert_eq!(ids.iter().filter(|id| crossed.contains(*id)).count(), 0);
+
+    rover.declare_intent().await;
+    rover.wait_until_stored(&ids).await;
+    fleet.wait_until_saved(rover, &rover.put_captures(11..14).await).await;
 }
