@@ -300,6 +300,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A lasting link never reloaded what a satellite had evicted](lasting-link-never-reloads-satellite.md)
 - [A lasting link never announced a receipt again that its peer had dropped](lasting-link-withholds-expired-receipts.md)
 - [A robot that heard late of two losses refused every capture](late-news-refuses-captures.md)
+- [Receipts that a satellite applied late wasted a robot's pass](late-receipts-waste-robot-passes.md)
 - [A subscriber that started during a hang of the ROS bridge got the open mask](late-subscriber-gets-open-mask.md)
 - [A link kept what was decided when it opened](link-keeps-opening-terms.md)
 - [Stations with new disks that linked to each other refused later robots](linked-new-disks-refuse-all-robots.md)
