@@ -272,7 +272,17 @@ impl Store {
     }
 
     /// Passes each summary that touches a cell of `region` to `visit`, and some others that have outlines.
-    pub fn visit_summaries(&self, region: &Region, mut visit: impl FnMut(Summary)) -> Result<()> {
+    pub fn visit_summaries(&self, region: &Region, visit: impl FnMut(Summary)) -> Result<()> {
+        self.visit_selected_summaries(region, |_, _| Ok(true), visit)
+    }
+
+    /// As [`Self::visit_summaries`], for the blocks that `is_needed` accepts. That receives the snapshot of the summaries.
+    pub(crate) fn visit_selected_summaries(
+        &self,
+        region: &Region,
+        mut is_needed: impl FnMut(&rusqlite::Connection, BlockKey) -> Result<bool>,
+        mut visit: impl FnMut(Summary),
+    ) -> Result<()> {
         let (fleet, tiles) = (self.volume().get_fleet(), Vec::from_iter(region.tiles.keys().copied()));
         let mut visit_match = |summary: Summary| {
             if summary.cells.overlaps(region) || summary.get_footprint().outline.is_some() {
@@ -280,7 +290,8 @@ impl Store {
             }
         };
         self.read_index(|connection| {
-            visit_tile_summaries(&*connection.unchecked_transaction()?, &tiles, &fleet, &mut visit_match)
+            let snapshot = connection.unchecked_transaction()?;
+            visit_tile_summaries(&snapshot, &tiles, &fleet, |key| is_needed(&snapshot, key), &mut visit_match)
         })
     }
 

@@ -68,6 +68,9 @@ impl ContenderSearch<'_> {
             reader.load_grades(near, &mut grades)?;
             for entry in &matches {
                 let (key, grade) = ((bucket_index, entry.index), grades[(entry.index - near.first_index) as usize]);
+                if grade.captured_at < earliest_at {
+                    break;
+                }
                 let contender = Contender {
                     cell_value: compute_value(grade.importance, grade.captured_at),
                     slot_count: reader.sites.get_site(near.site_index).get_slot_bits(grade.cell_bits).count_ones(),

@@ -52,6 +52,8 @@ pub struct Pruner<'a, R> {
     /// The matches that are not selected.
     pub omitted: OmittedAmount,
     max_contender_count: usize,
+    /// The last call of [`Self::select_contenders`] has selected all that there were.
+    has_all_contenders: bool,
 }
 
 impl<'a, R: RunReader> Pruner<'a, R> {
@@ -65,6 +67,7 @@ impl<'a, R: RunReader> Pruner<'a, R> {
             selected_keys: FxHashSet::default(),
             omitted: OmittedAmount::default(),
             max_contender_count: limit.saturating_mul(2).saturating_add(MIN_CONTENDER_COUNT),
+            has_all_contenders: false,
         }
     }
 
@@ -101,11 +104,17 @@ impl<'a, R: RunReader> Pruner<'a, R> {
     }
 
     /// `steps` are those of a ranking of all that is selected so far. It is final if no kind has a contender.
-    pub fn select_contenders(&mut self, steps: &Steps) -> Result<Vec<SelectedItem>, R::Error> {
+    /// `is_unchanged` says that it has the items and values of the previous call's.
+    pub fn select_contenders(&mut self, steps: &Steps, is_unchanged: bool) -> Result<Vec<SelectedItem>, R::Error> {
+        // The new candidates of a distinct kind have repeats of their own.
+        if is_unchanged && self.has_all_contenders && !self.run_query.fleet.model.is_distinct(self.kind) {
+            return Ok(Vec::new());
+        }
         let max_count = self.max_contender_count;
         let search = ContenderSearch { steps, selected_keys: &self.selected_keys, now: self.run_query.now, max_count };
         let keys = search.find_keys(&mut self.reader, &self.buckets)?;
-        if keys.len() == max_count {
+        self.has_all_contenders = keys.len() < max_count;
+        if !self.has_all_contenders {
             self.max_contender_count = max_count.saturating_mul(2);
         }
         self.select_entries(keys)

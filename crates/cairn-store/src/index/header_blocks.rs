@@ -161,11 +161,12 @@ fn build_tile_filter(tiles: impl Iterator<Item = Tile>) -> i64 {
     tiles.fold(0, |filter, tile| filter | 1 << (tile.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 58))
 }
 
-/// Passes to `visit` every summary that touches a cell of `tiles`, and some others.
+/// Passes to `visit` every summary that touches a cell of `tiles`, and some others, unless `is_needed` refuses its block.
 pub fn visit_tile_summaries(
     connection: &Connection,
     tiles: &[Tile],
     fleet: &Fleet,
+    mut is_needed: impl FnMut(BlockKey) -> Result<bool>,
     mut visit: impl FnMut(Summary),
 ) -> Result<()> {
     let mut statement =
@@ -178,14 +179,17 @@ pub fn visit_tile_summaries(
     }
     // In this order, each page of the table is read once.
     row_ids.sort_unstable();
-    let mut statement = connection.prepare_cached("SELECT content, rowid FROM header_summaries WHERE rowid >= ?")?;
+    let mut statement =
+        connection.prepare_cached("SELECT content, rowid, stream, block FROM header_summaries WHERE rowid >= ?")?;
     for run in row_ids.chunk_by(|left, right| right - left <= MAX_STEPPED_ROW_COUNT) {
         let mut rows = statement.query([run[0]])?;
         let mut row_ids = run.iter().peekable();
         while row_ids.peek().is_some()
             && let Some(row) = rows.next()?
         {
-            if row_ids.next_if_eq(&&row.get::<_, i64>(1)?).is_some() {
+            if row_ids.next_if_eq(&&row.get::<_, i64>(1)?).is_some()
+                && is_needed(BlockKey { stream: StreamId(row.get::<_, i64>(2)?.cast_unsigned()), index: row.get(3)? })?
+            {
                 visit_summaries(&decode_column(row)?, fleet, &mut visit)?;
             }
         }

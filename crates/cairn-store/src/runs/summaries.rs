@@ -1,8 +1,9 @@
 //! The summaries that a query of runs adds to `known`. It has not seen most payloads' ids, so the index tells which are held.
 
-use std::collections::hash_map::Entry;
+use std::cell::Cell;
 
 use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::header_block::BlockKey;
 use cairn_model::header_codec::Summary;
 use cairn_model::query_area::QueryArea;
 use rusqlite::{Connection, OptionalExtension};
@@ -11,8 +12,9 @@ use rustc_hash::FxHashMap;
 use super::pages::Snapshot;
 use crate::area_scan::ScanFilter;
 use crate::error::Result;
+use crate::index::header_blocks::find_block;
 use crate::index::row::find_whole_rows;
-use crate::index::write::locate_bit;
+use crate::index::write::{locate_bit, split_into_words};
 use crate::store::Store;
 
 fn list_partial_aliases(connection: &Connection) -> Result<AliasSet> {
@@ -30,33 +32,34 @@ pub fn list_unheld_summaries(
     area: &QueryArea,
     filter: ScanFilter,
 ) -> Result<Vec<Summary>> {
-    let (partial, mut stored_words) = (snapshot.run_read(list_partial_aliases)?, FxHashMap::default());
-    let mut is_held = |summary: &Summary| -> Result<bool> {
-        let (stream, word, bit) = locate_bit(summary.alias);
-        let read_word = |connection: &Connection| {
+    let mut unheld = snapshot.run_read(list_partial_aliases)?;
+    filter.deleted_payloads.into_iter().for_each(|aliases| unheld.insert_all(aliases));
+    let unheld_words =
+        FxHashMap::from_iter(split_into_words(&unheld).map(|(stream, word, bits)| ((stream, word), bits)));
+    // Of the block whose summaries are being visited.
+    let held_bits = Cell::new(0);
+    let is_needed = |connection: &Connection, key: BlockKey| {
+        let word_key = (key.stream.0.cast_signed(), key.index);
+        let stored_bits: i64 = snapshot.run_read(|connection| {
             let mut statement =
                 connection.prepare_cached("SELECT stored FROM alias_words WHERE stream = ? AND word = ?")?;
-            Ok(statement.query_row((stream, word), |row| row.get(0)).optional()?.unwrap_or(0))
-        };
-        let stored: i64 = match stored_words.entry((stream, word)) {
-            Entry::Occupied(entry) => *entry.get(),
-            Entry::Vacant(entry) => *entry.insert(snapshot.run_read(read_word)?),
-        };
-        if stored & bit != 0 && !partial.contains(summary.alias) && !filter.is_deleted(summary.alias) {
-            return Ok(true);
-        }
-        // The id may have another alias.
-        let rows = snapshot.run_read(|connection| find_whole_rows(connection, summary.id_prefix))?;
-        Ok(rows.iter().any(|row| !filter.is_deleted(row.location.alias)))
+            Ok(statement.query_row(word_key, |row| row.get(0)).optional()?.unwrap_or(0))
+        })?;
+        held_bits.set(stored_bits & !unheld_words.get(&word_key).unwrap_or(&0));
+        let lacking_bits = !held_bits.get().cast_unsigned();
+        Ok(lacking_bits != 0 && find_block(connection, key)?.is_none_or(|block| block.summary_bits & lacking_bits != 0))
     };
-    let (mut summaries, mut result) = (Vec::new(), Ok(()));
-    store.visit_summaries(area.search_region(), |summary| {
-        if Some(summary.captured_at) >= filter.captured_since {
-            match is_held(&summary) {
-                Ok(is_held) => summaries.extend((!is_held).then_some(summary)),
-                Err(error) => result = Err(error),
-            }
+    let mut summaries = Vec::new();
+    store.visit_selected_summaries(area.search_region(), is_needed, |summary| {
+        if Some(summary.captured_at) >= filter.captured_since && held_bits.get() & locate_bit(summary.alias).2 == 0 {
+            summaries.push(summary);
         }
     })?;
-    result.map(|()| summaries)
+    let mut unheld_summaries = Vec::with_capacity(summaries.len());
+    for summary in summaries {
+        // The id may have another alias.
+        let rows = snapshot.run_read(|connection| find_whole_rows(connection, summary.id_prefix))?;
+        unheld_summaries.extend(rows.iter().all(|row| filter.is_deleted(row.location.alias)).then_some(summary));
+    }
+    Ok(unheld_summaries)
 }

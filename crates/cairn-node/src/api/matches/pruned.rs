@@ -62,17 +62,21 @@ impl Selection<'_, '_> {
         corrections: &[Correction],
         maxima: &Maxima,
     ) -> ApiResult<Ranking> {
-        let mut later_members = None;
+        let (mut later_members, mut previous_items) = (None, None);
         loop {
             let members = later_members.as_ref().unwrap_or(first_members);
             let ranking = members.rank_items();
             let (steps, previous_count) = (Steps::new(&self.candidates, members, &ranking), self.scan.rows.len());
-            for contenders in map_in_parallel(&mut self.pruners, |pruner| pruner.select_contenders(&steps))? {
+            let is_unchanged = previous_items.as_ref() == Some(&ranking.items);
+            for contenders in
+                map_in_parallel(&mut self.pruners, |pruner| pruner.select_contenders(&steps, is_unchanged))?
+            {
                 self.add_items(&contenders?)?;
             }
             if self.scan.rows.len() == previous_count {
                 return Ok(ranking);
             }
+            previous_items = Some(ranking.items);
             self.candidates.set_omissions(self.collect_omissions());
             let repeats = self.candidates.find_repeats();
             later_members = Some(Members::from_findings(self.candidates.clone(), corrections, maxima.clone(), repeats));
