@@ -482,3 +482,12 @@ and so reported one observation that an undo had restored 0.1 s before its manif
 
 **A root without its pages.** A retraction, by id and by period, was undone, and the new manifest reached the nodes in stages: only its root, then a satellite and a robot, then one station, then all. No answer with the new number passed its check without the hazard.
 Answers with the old number pass without it for as long as the page is missing, and only the status warns.
+
+## Tenth audit
+
+A model that wrote the changes of [the wiped holder](wiped-holder-escapes-claim.md) ran `tools.audit` on development builds with them, each seed once, on 3 shared cores. Both runs passed all 26 checks.
+
+| Workload | Seed | Claims compared with what any two stations held |
+| --- | --- | --- |
+| `--object-storage` | 5102, which had failed | 824 |
+| Upgrade from 0.4.0, `--backbone chain` | 6101 | 463 |

@@ -18,6 +18,8 @@ B is repaired only once, for each other station, it has a state from after its o
 | Exempt a wiped station that returns within the grace period | The test on real processes saves, kills and wipes faster than that. |
 | Hold the claim back for A's receipts | C gets none. And a dead station's unsaved uploads would stop the claims. |
 
+**A flaw of the first version,** found by reading: it took a state for later than B's start by the time that the state covers. A station whose states lag would then have ended and begun B's repair for ever. The time of signing now counts.
+
 **Cost.** If a station dies and another loses its disk before either has seen the other's end, the claims that have stopped stay stopped, until the first returns or is revoked. A state grows by about 25 bytes, and by 22 for each silent station.
 
 **What no design can prevent.** In run 1, A dies, B and C run on, and later B is wiped. Robots must keep passing. In run 2, the same happens, but C is cut off from B for the time that B is down in run 1.
@@ -36,6 +38,7 @@ The only remedy is that N signs nothing until C knows of it. We did not build th
 ## Tests
 
 In `tests/simulator/claims.rs` (cairn-testbed), `wiped_station_is_not_repaired_by_*` and `second_wipe_does_not_forget_*` failed before the fix. `station_that_was_cut_off_does_not_repair_*` in `tests/faults/claims.rs` (cairn) uses real processes.
+Two seeded tests there add random partitions, restarts and wipes, and passed 60 seeds each with `CLAIM_SEEDS=60`.
 `claim_omits_what_a_dead_station_saved_during_a_return_*` and `tests/cases/cut_off_station_omits_hazard_of_new_station.py` pin the two limits.
 
 A test of download budgets had expected that a robot carries one of two receipts. The sets cause an earlier commit, so its restarted station now has both, and it expects two.

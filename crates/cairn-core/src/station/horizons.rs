@@ -5,6 +5,9 @@
 //! is *unheard* after the horizon of its newest counted state, and a claim ends at the latest time at which at most
 //! `max_unheard_stations` are unheard. Horizons are not stored, so a start leaves every other station unheard.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use cairn_model::Timestamp;
@@ -110,7 +113,7 @@ struct Peer {
     /// Of its newest state.
     has_loss: bool,
     is_connected: bool,
-    /// Whether a state from after this station's start has counted.
+    /// Whether a state that was signed after this station's start has counted.
     has_later_state: bool,
 }
 
@@ -245,7 +248,8 @@ impl Horizons {
                     continue;
                 }
                 let lacking = if state.lacks_history() { HeaderLoss::History } else { HeaderLoss::None };
-                peer.has_later_state |= state.horizon.state_at >= self.started_at;
+                let lag_ms = state.scope.signed_at.saturating_sub(state.scope.covered_at);
+                peer.has_later_state |= state.horizon.state_at.saturating_add(lag_ms) >= self.started_at;
                 if state.horizon.until >= self.started_at {
                     self.has_compared = true;
                     peer.uncompared =
