@@ -5,8 +5,9 @@
 //! at its contact's rate cannot take more. The checker does not ask the driver when a link was busy. It allows the time that the
 //! link's earlier transfers need at [`ASSURED_RATE_SHARE`] of that rate.
 //!
-//! Control traffic can fill a beam for many seconds, and delay a link's earlier transfers by as much. So the duration of an
-//! overtaking is the lesser of the time until the last lower transfer started, and the beam's time that those transfers take.
+//! Control traffic can fill a beam for many seconds, and delay a link's earlier transfers by as much. And a link offers a transfer
+//! only as its turn nears. So the duration of an overtaking is the least of the time until the last lower transfer started, the
+//! time for which it waited after the first one did, and the beam's time that they take.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -131,7 +132,9 @@ impl BeamOrder {
             let mut lower = recent.filter(|other| other.priority < priority).peekable();
             let elapsed_s = lower.peek().map_or(0.0, |last| last.time_s - ranked_s.max(previous_s + busy_s));
             let duration_s = if elapsed_s > link.worst_overtaking.map_or(0.0, |worst| worst.duration_s) {
-                elapsed_s.min(lower.map(|other| f64::from(other.size_bytes)).sum::<f64>() / self.bytes_per_s - busy_s)
+                let add_lower = |(_, bytes), other: &Transmission| (other.time_s, bytes + f64::from(other.size_bytes));
+                let (first_s, lower_bytes) = lower.fold((time_s, 0.0), add_lower);
+                elapsed_s.min(time_s - first_s).min(lower_bytes / self.bytes_per_s - busy_s)
             } else {
                 0.0
             };

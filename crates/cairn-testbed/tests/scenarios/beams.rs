@@ -142,3 +142,26 @@ fn multicast_may_pass_a_higher_transfer_only_while_that_link_is_busy() {
         builder.assert_violations(expected);
     }
 }
+
+#[test]
+fn one_lower_transfer_may_start_while_an_offer_is_under_way() {
+    for (lower_s, expected) in [(659.0, &[][..]), (656.0, &["sent out of order on the beam"])] {
+        let mut builder = build_history(false, "");
+        for (contact, time_s, score, size_bytes) in [
+            (RELAY_ROVER, 611.0, 9.0, 1000),
+            (RELAY_SCOUT, 612.0, 9.0, 1000),
+            (RELAY_SCOUT, lower_s, 1.0, 5_000_000),
+            (RELAY_ROVER, 660.0, 2.0, 1000),
+        ] {
+            let (priority, departure) =
+                (Priority::new(TransferClass::Delivery, score), create_departure(time_s, contact, 0));
+            builder.get_recorder(RELAY).record_departure(Departure {
+                priority,
+                ranked_s: 605.0,
+                size_bytes,
+                ..departure
+            });
+        }
+        builder.assert_violations(expected);
+    }
+}
