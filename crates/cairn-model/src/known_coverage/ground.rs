@@ -70,3 +70,62 @@ impl<'a> ScanGround<'a> {
         gaps
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::alias::{Alias, StreamId};
+    use crate::fleet::NodeId;
+    use crate::grid::{Position, Resolution, compute_coverage};
+    use crate::header_codec::tests::create_fleet;
+    use crate::item::Item;
+    use crate::known_coverage::{KnownCoverage, UploadGap, estimate_recall};
+    use crate::query_area::QueryArea;
+    use crate::shape::Shape;
+    use crate::value::KindId;
+
+    fn create_scan(source: u16, sequence: u32, position: Position, radius_m: f32, importance: f32) -> Item {
+        Item {
+            alias: Alias { stream: StreamId::new(NodeId(source), 1), sequence },
+            id_prefix: sequence.into(),
+            captured_at: 0,
+            kind: Some(KindId(0)),
+            is_correction: false,
+            importance,
+            size_bytes: 1024,
+            position,
+            cells: compute_coverage(position, radius_m.into(), Resolution::Ten),
+            radius_m,
+            outline: None,
+        }
+    }
+
+    #[test]
+    fn a_missing_wide_scan_lowers_the_recall_although_better_small_scans_are_in_all_of_its_cells() {
+        let mut fleet = create_fleet();
+        fleet.model.kinds[0].is_distinct = false;
+        let centre = Position::from_degrees(68.0, -150.0).unwrap();
+        let area = QueryArea::from_shape(Shape::from_disc(centre.to_coord(), 300.0), Resolution::Ten);
+        let wide = create_scan(2, 0, centre, 400.0, 0.9);
+        // The small scans are of this node for source 0, so that other robots add no cell at all.
+        for source in [0, 1] {
+            let create_known = |has_wide: bool| {
+                let known = KnownCoverage::new(area.region(), &fleet, NodeId(0), 0, UploadGap::default());
+                let mut known = known.with_ground(area.shape()).with_missing();
+                for (sequence, centre) in (1..).zip(wide.cells.iter().filter_map(|cell| cell.get_centre())) {
+                    let position = Position::from_degrees(centre.y, centre.x).unwrap();
+                    known.add_item(&create_scan(source, sequence, position, 5.0, 1.0), true);
+                }
+                known.add_item(&wide, has_wide);
+                known
+            };
+            let [without, with] =
+                [false, true].map(|has_wide| estimate_recall(&create_known(has_wide).compute_amounts(), true));
+            assert!(
+                without.unwrap() < 0.15 && with == Some(1.0),
+                "recall {without:?} without the scan, {with:?} with it"
+            );
+            let missing = create_known(false).into_missing(|payload| payload.gain);
+            assert_eq!(Vec::from_iter(missing.iter().map(|(_, payload)| payload.size_bytes)), [1024]);
+        }
+    }
+}
