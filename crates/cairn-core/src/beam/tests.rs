@@ -1,3 +1,5 @@
+use cairn_model::transfer::TransferClass;
+
 use super::*;
 
 const PACKET_BYTES: f64 = 1500.0;
@@ -71,5 +73,29 @@ fn wide_beam_leaves_each_link_to_its_own_lanes() {
         let unused_bytes = BeamDivider::default().divide_bytes(1e6, &mut requests);
         let [BeamRequest { waiting, capacity_bytes, allowed, .. }] = requests;
         assert_eq!((allowed, unused_bytes), (waiting.divide_bytes(capacity_bytes), 1e6 - allowed.sum_bytes()));
+    }
+}
+
+#[test]
+fn later_transfer_of_higher_priority_takes_the_bytes_of_an_earlier_one() {
+    let mut requests = [(1, 1e-9), (2, 1e-7)].map(|(number, score)| BeamRequest {
+        turn: Turn::new(Some(Priority::new(TransferClass::Delivery, score)), number),
+        ..create_request(number as u16, [0.0, 0.0, 1e6], 0)
+    });
+    BeamDivider::default().divide_bytes(5.0 * PACKET_BYTES, &mut requests);
+    assert_eq!(requests.map(|request| request.allowed.payload / PACKET_BYTES), [1.0, 4.0]);
+}
+
+#[test]
+fn repair_symbols_go_to_the_group_while_each_helps_more_than_one_receiver() {
+    let cases: [(&[(f64, f64)], f64); 5] = [
+        (&[(3.0, 1.0)], 0.0),
+        (&[(3.0, 1.0), (7.0, 1.0), (1.0, 1.0)], 3.0),
+        (&[(50.0, 0.5), (60.0, 0.4)], 0.0),
+        (&[(50.0, 0.5), (60.0, 0.4), (20.0, 0.8), (1.0, 1.0)], 25.0),
+        (&[(100.0, 0.0), (100.0, 0.0), (2.0, 1.0)], 0.0),
+    ];
+    for (needs, expected_count) in cases {
+        assert_eq!(count_repair_symbols(needs.iter().copied()), expected_count, "{needs:?}");
     }
 }

@@ -1,6 +1,7 @@
 //! Tests of single services. None of them builds a `Node`.
 
 mod admission;
+mod beam;
 mod delivery;
 mod intents;
 mod link;

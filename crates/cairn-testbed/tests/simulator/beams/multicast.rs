@@ -100,3 +100,12 @@ fn contact_rate_bounds_what_a_rover_takes_of_a_faster_beam() {
         assert_within(link.wire_bytes as f64 / (250_000.0 * PASS_S), 0.8..1.0);
     }
 }
+
+#[test]
+fn half_duplex_rover_is_served_by_unicast() {
+    let mut scenario = build_crowd(&[0.9; 3], 500_000, create_multicast_beam(8_200_000));
+    scenario.contacts[DOWNLOAD].is_half_duplex = true;
+    let simulation = simulate_valid(&scenario);
+    assert_eq!(count_multicasts(&simulation, 0), 0);
+    assert!(count_multicasts(&simulation, 1) > 20 && list_downlinks(&simulation, 1)[0].new_payload_bytes > 10_000_000);
+}
