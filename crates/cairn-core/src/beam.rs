@@ -53,6 +53,11 @@ impl Turn {
         Self { priority: priority.map(Reverse), number }
     }
 
+    /// Returns whether a transfer of `priority` that starts now gets the beam's bytes ahead of this one.
+    pub(crate) fn yields_to(self, priority: Priority) -> bool {
+        self.priority.is_some_and(|Reverse(own)| own < priority)
+    }
+
     /// Identifies a transmission other than a first payload, until the node restarts.
     pub fn number(self) -> u64 {
         self.number
@@ -66,6 +71,8 @@ pub struct LinkBacklog {
     pub unsent_bytes: u64,
     /// The wire bytes per node millisecond that the link can take, whatever the beam allows. Zero while it is stalled.
     pub rate: f64,
+    /// See [`BeamRequest::turn`].
+    pub turn: Turn,
 }
 
 /// A linked robot that has the group's key and no download budget.
@@ -83,6 +90,8 @@ pub struct GroupBacklog<'a> {
     pub members: &'a [GroupMember],
     /// The bytes of multicasts that are polled and not yet on the wire, with their known repairs.
     pub unsent_bytes: u64,
+    /// The lowest among those multicasts.
+    pub turn: Turn,
 }
 
 /// Returns how many further symbols of an erasure code a multicast should send to its group: each is expected to help more

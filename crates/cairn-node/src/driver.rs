@@ -289,7 +289,8 @@ impl Driver {
         let to_node_rate = |real_rate| real_rate / self.handle.reporter.clock.speed() / 1e3;
         let get_backlog = |link: &Arc<Link>| {
             let (unsent_bytes, rate) = link.outbox.get_backlog();
-            let backlog = LinkBacklog { peer: link.peer, unsent_bytes: unsent_bytes as u64, rate: to_node_rate(rate) };
+            let (peer, (_, turn)) = (link.peer, link.outbox.get_waiting_bytes());
+            let backlog = LinkBacklog { peer, unsent_bytes: unsent_bytes as u64, rate: to_node_rate(rate), turn };
             (unsent_bytes > 0 || rate == 0.0).then_some(backlog)
         };
         let mut links = Vec::from_iter(self.links.values().filter(|link| link.is_on_beam()).filter_map(get_backlog));

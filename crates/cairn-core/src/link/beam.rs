@@ -85,9 +85,11 @@ impl BeamScheduler {
     ) -> bool {
         let (now, has_equal_shares) = (context.now, !get_strategy(context.config.policy).ranks_beam());
         let backlog = &BeamBacklog { group: backlog.group.filter(|_| !has_equal_shares), ..*backlog };
-        let mut credit_bytes = compute_credit_bytes(backlog);
-        let (mut bids, has_grants) = self.collect_bids(links, backlog, credit_bytes > 0, now);
-        while let Some(mut bid) = bids.pop().filter(|bid| bid.is_first_payload || credit_bytes > 0) {
+        let (mut bids, has_grants) = self.collect_bids(links, backlog, now);
+        let mut started_bytes = 0;
+        while let Some(mut bid) =
+            bids.pop().filter(|bid| bid.is_first_payload || started_bytes < compute_credit_bytes(backlog, bid.priority))
+        {
             let peer = bid.peer.0;
             // The head of the queue may no longer be needed or fit in the pass, or may have left in a multicast.
             let is_current =
@@ -99,8 +101,7 @@ impl BeamScheduler {
                     let started = links[peer].scheduler_mut().start_on_beam(now, bid.unsent_bytes, max_bytes);
                     let Some(transfer) = started else { continue };
                     let size_bytes = transfer.range.len() as u64;
-                    credit_bytes =
-                        credit_bytes.saturating_sub(size_bytes.min(bid.horizon_bytes.saturating_sub(bid.unsent_bytes)));
+                    started_bytes += size_bytes.min(bid.horizon_bytes);
                     bid.unsent_bytes += size_bytes;
                     if has_equal_shares && !bid.is_first_payload {
                         self.equal_shares.record_transfer(peer, size_bytes);
@@ -111,7 +112,7 @@ impl BeamScheduler {
                     transfers.push(BeamTransfer { peer, transfer, turn });
                 }
                 Decision::Multicast(key, receivers, redundancy_factor) => {
-                    credit_bytes = credit_bytes.saturating_sub(key.get_bytes().into());
+                    started_bytes += u64::from(key.get_bytes());
                     let turn = self.take_turn(Some(bid.priority));
                     transfers.extend(receivers.into_iter().filter_map(|receiver @ Receiver { peer, .. }| {
                         let redundancy_factor = redundancy_factor + receiver.compute_missing_share(redundancy_factor);
@@ -144,22 +145,11 @@ impl BeamScheduler {
         Turn::new(priority, self.turn_count)
     }
 
-    /// Returns the bids of the links that can take a transfer, and whether any link has a grant. Without `has_credit`, only
-    /// first payloads bid.
-    fn collect_bids(
-        &self,
-        links: &mut LinkTable,
-        backlog: &BeamBacklog,
-        has_credit: bool,
-        now: Timestamp,
-    ) -> (BinaryHeap<Bid>, bool) {
+    /// Returns the bids of the links that can take a transfer, and whether any link has a grant.
+    fn collect_bids(&self, links: &mut LinkTable, backlog: &BeamBacklog, now: Timestamp) -> (BinaryHeap<Bid>, bool) {
         let (mut bids, mut drained_peers, mut has_grants) = (Vec::new(), Vec::new(), false);
         for link in links.iter_role(Role::Robot).filter(|link| !link.scheduler().is_idle()) {
             let (peer, is_first_payload) = (link.peer(), !link.scheduler().has_sent_payload());
-            if !has_credit && !is_first_payload {
-                has_grants = true;
-                continue;
-            }
             let Some(priority) = link.queue().get_sendable_priority(now) else {
                 drained_peers.push(peer);
                 continue;
@@ -171,7 +161,7 @@ impl BeamScheduler {
             };
             // Higher turns can stall a link's unsent transfers, unless the one that waits behind them lends them its own.
             let lends_turn =
-                horizon_bytes > 0 && link.scheduler().last_beam_priority().is_some_and(|last| priority > last);
+                horizon_bytes > 0 && backlog.find_link(peer).is_some_and(|link| link.turn.yields_to(priority));
             if unsent_bytes < horizon_bytes || lends_turn {
                 let (share_bytes, peer) = (Reverse(self.equal_shares.get_count(peer)), Reverse(peer));
                 bids.push(Bid { is_first_payload, share_bytes, priority, peer, unsent_bytes, horizon_bytes });
@@ -224,9 +214,12 @@ fn to_horizon_bytes(backlog: &BeamBacklog, rate: f64) -> u64 {
     (rate * backlog.horizon_ms).ceil() as u64
 }
 
-/// Returns the bytes by which the started transfers fall short of filling the beam until the horizon.
-fn compute_credit_bytes(backlog: &BeamBacklog) -> u64 {
-    let link_bytes = backlog.links.iter().map(|link| link.unsent_bytes.min(to_horizon_bytes(backlog, link.rate)));
-    let group_bytes = backlog.group.map_or(0, |group| group.unsent_bytes);
-    to_horizon_bytes(backlog, backlog.rate).saturating_sub(link_bytes.sum::<u64>() + group_bytes)
+/// Returns the bytes by which the started transfers that precede one of `priority` fall short of filling the beam until the
+/// horizon. So a long transfer delays no higher one.
+fn compute_credit_bytes(backlog: &BeamBacklog, priority: Priority) -> u64 {
+    let links = backlog.links.iter().filter(|link| !link.turn.yields_to(priority));
+    let link_bytes: u64 = links.map(|link| link.unsent_bytes.min(to_horizon_bytes(backlog, link.rate))).sum();
+    let group_bytes =
+        backlog.group.filter(|group| !group.turn.yields_to(priority)).map_or(0, |group| group.unsent_bytes);
+    to_horizon_bytes(backlog, backlog.rate).saturating_sub(link_bytes + group_bytes)
 }

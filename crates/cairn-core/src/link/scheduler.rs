@@ -85,7 +85,6 @@ pub struct LinkScheduler {
     has_sent_payload: bool,
     /// Whether candidates have been submitted since the last [`Self::set_joint_scores`].
     has_unranked: bool,
-    last_beam_priority: Option<Priority>,
     /// Consecutive replies that refused a payload for lack of space, and granted none.
     refused_offer_count: u32,
     uses_tail_range: bool,
@@ -119,7 +118,6 @@ impl LinkScheduler {
             has_unsent_headers: false,
             has_sent_payload: false,
             has_unranked: false,
-            last_beam_priority: None,
             refused_offer_count: 0,
             uses_tail_range: context.tuning().use_tail_ranges && context.role == Role::Robot,
             retry_timer: Timer::started_at(context.now),
@@ -418,14 +416,8 @@ impl LinkScheduler {
     pub fn start_on_beam(&mut self, now: Timestamp, unsent_bytes: u64, max_bytes: u32) -> Option<Transfer> {
         let transfer = self.queue.pop_prefix(max_bytes)?;
         self.has_sent_payload = true;
-        self.last_beam_priority = Some(transfer.priority);
         self.budget.record_beam_transfer(now, unsent_bytes, get_link_bytes(transfer.range.len() as u32), false);
         Some(transfer)
-    }
-
-    /// Returns that of the last transfer that a beam has started by unicast.
-    pub fn last_beam_priority(&self) -> Option<Priority> {
-        self.last_beam_priority
     }
 
     /// Returns the granted delivery `key`, for a multicast that is expected to take `redundancy_factor` times its size.

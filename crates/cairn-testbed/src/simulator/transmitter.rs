@@ -148,13 +148,18 @@ impl<'a> Transmitter<'a> {
         (self.waiting.payload * self.get_efficiency()).ceil() as u64
     }
 
+    /// See [`BeamRequest::turn`].
+    pub fn get_turn(&self) -> Turn {
+        self.queue.iter().map(|queued| queued.turn).min().unwrap_or_default()
+    }
+
     /// Returns what the link to `peer` asks of its beam in `period`, unless it is cut or has nothing to send.
     pub fn build_request(&self, peer: NodeId, period: Range<f64>) -> Option<BeamRequest> {
         (self.waiting.sum_bytes() > 0.0 && period.start < self.connection.cut_s).then(|| BeamRequest {
             peer,
             waiting: self.waiting,
             capacity_bytes: self.compute_capacity_bytes(period),
-            turn: self.queue.iter().map(|queued| queued.turn).min().unwrap_or_default(),
+            turn: self.get_turn(),
             allowed: LaneBytes::default(),
         })
     }

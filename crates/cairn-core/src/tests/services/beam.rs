@@ -75,7 +75,7 @@ impl Fixture {
     }
 
     fn poll_with_group_backlog(&mut self, links: &[LinkBacklog], unsent_bytes: u64) -> Vec<BeamTransfer> {
-        let group = Some(GroupBacklog { members: &self.members, unsent_bytes });
+        let group = Some(GroupBacklog { members: &self.members, unsent_bytes, turn: Turn::FIRST });
         let (backlog, mut transfers) = (BeamBacklog { rate: RATE, horizon_ms: 200.0, links, group }, Vec::new());
         self.beam.poll_transfers(&self.context, &mut self.links, &backlog, |_| true, &mut transfers);
         transfers
@@ -111,7 +111,7 @@ fn robot_that_a_multicast_leaves_out_keeps_only_its_own_score() {
     (0..3).for_each(|index| fixture.grant_transfer(index, 1, TransferClass::Delivery, 2.0));
     fixture.grant_transfer(0, 2, TransferClass::Delivery, 3.0);
     fixture.list_transmissions(0);
-    let stalled = LinkBacklog { peer: ROBOTS[2], unsent_bytes: 1, rate: 0.0 };
+    let stalled = LinkBacklog { peer: ROBOTS[2], unsent_bytes: 1, rate: 0.0, turn: Turn::FIRST };
     assert_eq!(fixture.poll_beam(&[stalled]).len(), 2);
     let next = [(); 2].map(|()| fixture.poll_beam(&[]).remove(0));
     let next = next.map(|next| (next.peer, next.transfer.item.alias.sequence, next.transfer.priority.score));
@@ -126,11 +126,12 @@ fn relayed_copies_are_never_multicast() {
 }
 
 #[test]
-fn link_with_a_backlog_starts_only_a_higher_transfer() {
-    for (score, expected_count) in [(0.9, 0), (1.1, 1)] {
+fn full_beam_starts_only_a_higher_transfer_on_the_same_link_or_another() {
+    for (robot_index, score, expected_count) in [(0, 0.9, 0), (0, 1.1, 1), (1, 0.9, 0), (1, 1.1, 1)] {
         let mut fixture = Fixture::new([0.0; 3]);
-        fixture.grant_transfer(0, 1, TransferClass::Delivery, score);
-        let backlog = LinkBacklog { peer: ROBOTS[0], unsent_bytes: 80_000, rate: RATE / 2.0 };
+        fixture.grant_transfer(robot_index, 1, TransferClass::Delivery, score);
+        let turn = Turn::new(Some(Priority::new(TransferClass::Delivery, 1.0)), 1);
+        let backlog = LinkBacklog { peer: ROBOTS[0], unsent_bytes: 5_000_000, rate: RATE, turn };
         assert_eq!(fixture.poll_beam(&[backlog]).len(), expected_count);
     }
 }

@@ -107,7 +107,12 @@ impl<'a> Host<'a> {
             let transmitter = &self.links.get(&peer)?.transmitter;
             let rate = transmitter.compute_capacity_bytes(horizon_s.clone()) / HORIZON_MS;
             let unsent_bytes = transmitter.get_unsent_payload_bytes();
-            (unsent_bytes > 0 || rate == 0.0).then_some(LinkBacklog { peer, unsent_bytes, rate })
+            (unsent_bytes > 0 || rate == 0.0).then(|| LinkBacklog {
+                peer,
+                unsent_bytes,
+                rate,
+                turn: transmitter.get_turn(),
+            })
         });
         let (links, group) = (&Vec::from_iter(links), beam.group.as_ref().map(GroupLane::to_backlog));
         let backlog = BeamBacklog { rate: beam.rate / 1000.0, horizon_ms: HORIZON_MS, links, group };

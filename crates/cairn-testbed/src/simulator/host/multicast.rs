@@ -117,7 +117,9 @@ impl<'a> GroupLane<'a> {
 
     pub fn to_backlog(&self) -> GroupBacklog<'_> {
         let unsent_bytes = self.transmissions.iter().map(|transmission| transmission.unsent_wire_bytes).sum::<f64>();
-        GroupBacklog { members: &self.members, unsent_bytes: unsent_bytes as u64 }
+        let first = self.transmissions.iter().find(|transmission| transmission.unsent_wire_bytes > 0.0);
+        let turn = first.map_or(Turn::FIRST, |transmission| transmission.turn);
+        GroupBacklog { members: &self.members, unsent_bytes: unsent_bytes as u64, turn }
     }
 
     /// Returns what the lane asks of the tick that begins at `now_s`, under the satellite's own `id`.
