@@ -26,9 +26,9 @@ use crate::recovery::{Salvage, finish_rebuild};
 
 /// For the identity files and the commit's last page.
 const COMMIT_MARGIN_BYTES: u64 = 4 * PAGE_BYTES as u64;
-/// For the tables that migrations create empty. Those since release 0.1.0 take 148 KiB in both the log and the index, to
+/// For the tables that migrations create empty. Those since release 0.1.0 take 168 KiB in both the log and the index, to
 /// which [`COMMIT_MARGIN_BYTES`] adds. Twice the size of that release's empty index has 80 KiB to spare.
-const NEW_TABLE_BYTES: u64 = ((2 * 148 - 80) << 10) + COMMIT_MARGIN_BYTES;
+const NEW_TABLE_BYTES: u64 = ((2 * 168 - 80) << 10) + COMMIT_MARGIN_BYTES;
 /// A migration without a log keeps the old and the new version of each page in memory.
 const MAX_UNLOGGED_INDEX_BYTES: u64 = 256 << 20;
 /// Bounds the size of one payload in a [`Salvage`], and of its rows in a rebuild until that has found its record.

@@ -161,3 +161,46 @@ impl Default for Limits {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::api::connections::ConnectionTable;
+
+    #[tokio::test]
+    async fn cheap_queries_run_while_costly_ones_fill_their_slots_and_every_costly_one_finishes() {
+        const COSTLY_COUNT: usize = 20;
+        let (limits, threads) = (Limits::default(), QueryThreads::default());
+        let connection = ConnectionTable::new(1 << 20, 1 << 20).add_connection();
+        let (gate, counts) = (Arc::new(parking_lot::RwLock::new(())), Arc::new([(); 2].map(|()| AtomicUsize::new(0))));
+        let [attempt_count, running_count] = &*counts;
+        let (opening_sender, opening_receiver) = std::sync::mpsc::channel::<()>();
+        let (closed_gate, (closed_sender, closed_receiver)) = (gate.clone(), std::sync::mpsc::channel());
+        std::thread::spawn(move || (closed_gate.write(), closed_sender.send(()), opening_receiver.recv()).2);
+        closed_receiver.recv().unwrap();
+        let run_costly_query = |_| {
+            let (gate, counts) = (gate.clone(), counts.clone());
+            limits.run_query(&connection, &threads, move |meter| {
+                let marked = meter.mark_as_costly();
+                counts[1].fetch_add(marked.is_ok().into(), Ordering::SeqCst);
+                counts[0].fetch_add(1, Ordering::SeqCst);
+                marked.map(|()| drop(gate.read()))
+            })
+        };
+        let run_cheap_query = async {
+            while attempt_count.load(Ordering::SeqCst) < COSTLY_COUNT {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            let result = limits.run_query(&connection, &threads, |meter| Ok(meter.add_work(MAX_CHEAP_ROW_COUNT))).await;
+            assert_eq!((result.ok(), running_count.load(Ordering::SeqCst)), (Some(true), 2));
+            drop(opening_sender);
+        };
+        let queries = async {
+            tokio::join!(futures_util::future::join_all((0..COSTLY_COUNT).map(run_costly_query)), run_cheap_query)
+        };
+        let (results, ()) = tokio::time::timeout(Duration::from_secs(60), queries).await.expect("a query has waited");
+        assert!(results.iter().all(Result::is_ok));
+    }
+}

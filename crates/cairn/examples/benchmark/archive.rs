@@ -192,7 +192,7 @@ async fn measure_station(station: &ClusterNode, history: &CaptureHistory, is_cac
     let since = jiff::Timestamp::from_millisecond(settings.to_timestamp(settings.duration_s - 3.0 * DAY_S))?;
     let recent_queries = describe_queries(station, history, Some(since)).await?;
     let default_queries = describe_queries(station, history, None).await?;
-    let import_rate = measure_import_rate(station, history).await?;
+    let import_rate = measure_import_rate(station, build_import_bodies(station, history, IMPORTED_COUNT)?).await?;
     println!(
         "{observation_count} observations, index {index_gb:.2} GB, cached {is_cached}: start {start_duration:.0?}, \
          idle after {idle_duration:.0?}; \
@@ -220,8 +220,8 @@ async fn describe_queries(
     Ok(format!("{:.1} ms for {} KB", total_ms / QUERIED_AREA_COUNT as f64, total_bytes / QUERIED_AREA_COUNT / 1000))
 }
 
-/// Returns the observations per second that the station verifies and syncs through its API.
-async fn measure_import_rate(station: &ClusterNode, history: &CaptureHistory) -> Result<f64> {
+/// Returns new observations with the metadata of the last `count` rows of `history`, as bodies of imports.
+pub fn build_import_bodies(station: &ClusterNode, history: &CaptureHistory, count: usize) -> Result<Vec<Bytes>> {
     let scenario = &history.scenario;
     let keyrings = load_keyrings(station.get_bundle_directory(), scenario)?;
     let (nonce, row_count) = (rand::random::<u64>(), scenario.observations.len());
@@ -234,13 +234,16 @@ async fn measure_import_rate(station: &ClusterNode, history: &CaptureHistory) ->
         let frame = Frame { envelope, range, class: TransferClass::Replication, hashes };
         Ok(Bytes::from([&frame.encode()[..], &payload].concat()))
     };
-    let bodies: Vec<_> =
-        (row_count - IMPORTED_COUNT..row_count).into_par_iter().map(build_body).collect::<Result<_>>()?;
+    (row_count - count..row_count).into_par_iter().map(build_body).collect()
+}
+
+/// Returns the observations per second that the station verifies and syncs through its API.
+pub async fn measure_import_rate(station: &ClusterNode, bodies: Vec<Bytes>) -> Result<f64> {
     let import_body = async |body| {
         ensure!(station.get_client().import_observation(body).await?, "the station already held a new observation");
         Ok(())
     };
-    let started_at = Instant::now();
+    let (count, started_at) = (bodies.len(), Instant::now());
     stream::iter(bodies).map(Ok).try_for_each_concurrent(CONCURRENT_IMPORT_COUNT, import_body).await?;
-    Ok(IMPORTED_COUNT as f64 / started_at.elapsed().as_secs_f64())
+    Ok(count as f64 / started_at.elapsed().as_secs_f64())
 }

@@ -16,11 +16,13 @@ use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
 
 use self::history::{HALF_SIZE_M, build_rectangle, build_scenario, draw_track, to_degrees};
+use crate::archive::{build_import_bodies, measure_import_rate};
 use crate::support::*;
 
 const FILLED_FILE: &str = "filled";
 /// A row ends early after this time.
-const MAX_ROW_DURATION: Duration = Duration::from_secs(8);
+const MAX_ROW_DURATION: Duration = Duration::from_secs(6);
+const IMPORTED_COUNT: usize = 8000;
 const COSTLY_CLIENT_COUNT: usize = 6;
 
 #[derive(clap::Args)]
@@ -176,6 +178,29 @@ impl Bench<'_> {
         Ok(())
     }
 
+    /// Adds observations of all ages to a station, the newest while a client watches the valley.
+    async fn measure_arrivals(&self) -> Result<()> {
+        if !self.is_selected("arrivals") {
+            return Ok(());
+        }
+        let mut scenario = build_scenario(IMPORTED_COUNT, self.arguments.days, self.arguments.seed + 1)?;
+        let mut bodies = build_import_bodies(self.node, &CaptureHistory::split_from(&mut scenario), IMPORTED_COUNT)?;
+        let send_watch = async |cursor: &Value| -> Result<Value> {
+            let body = json!({"area": "busy", "timeout_s": 0, "cursor": cursor});
+            Ok(self.build_request(Method::POST, "/v1/watch").json(&body).send().await?.json().await?)
+        };
+        print!("watch after 5 arrivals, ms:");
+        for _ in 0..3 {
+            let cursor = send_watch(&Value::Null).await?["cursor"].take();
+            measure_import_rate(self.node, bodies.split_off(bodies.len() - 5)).await?;
+            let started_at = Instant::now();
+            let is_reset = send_watch(&cursor).await?["reset"] != false;
+            print!(" {}{}", started_at.elapsed().as_millis(), if is_reset { " (reset)" } else { "" });
+        }
+        println!("; imports per second: {:.0}", measure_import_rate(self.node, bodies).await?);
+        self.measure_row("after arrivals", || self.build_query(&json!({"area": "busy", "limit": 20}))).await
+    }
+
     /// Prints what does not depend on the time of the answer, for a comparison between releases.
     async fn print_answer(&self) -> Result<()> {
         let body = json!({"area": "busy", "limit": 20, "kinds": ["terrain_scan", "thaw_hole"]});
@@ -231,6 +256,9 @@ pub async fn measure_valley(arguments: &Arguments, executable: &Path) -> Result<
     bench.measure_other_requests(executable).await?;
     if bench.is_selected("answer") {
         bench.print_answer().await?;
+    }
+    if arguments.node.starts_with("station") {
+        bench.measure_arrivals().await?;
     }
     cluster.stop().await.map(drop)
 }

@@ -4,6 +4,7 @@ mod beam;
 mod crowd;
 mod hosts;
 mod lifecycle;
+mod long_history;
 mod runs;
 
 use std::sync::LazyLock;
