@@ -362,6 +362,7 @@ impl ChangeScanner<'_> {
         }
         let since = self.request.query.since.unwrap_or(Timestamp::MIN);
         if self.essential_scans.is_none()
+            && self.store.is_archive()
             && count_sealed_rows(self.snapshot, &self.request.watched.keys, since)? > MAX_SEALED_ROW_COUNT
         {
             self.essential_scans =

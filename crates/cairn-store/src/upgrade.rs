@@ -26,9 +26,11 @@ use crate::recovery::{Salvage, finish_rebuild};
 
 /// For the identity files and the commit's last page.
 const COMMIT_MARGIN_BYTES: u64 = 4 * PAGE_BYTES as u64;
-/// For the tables that migrations create empty. Those since release 0.1.0 take 168 KiB in both the log and the index, to
+/// For the tables that migrations create empty. Those since release 0.1.0 take 148 KiB in both the log and the index, to
 /// which [`COMMIT_MARGIN_BYTES`] adds. Twice the size of that release's empty index has 80 KiB to spare.
-const NEW_TABLE_BYTES: u64 = ((2 * 168 - 80) << 10) + COMMIT_MARGIN_BYTES;
+const NEW_TABLE_BYTES: u64 = ((2 * 148 - 80) << 10) + COMMIT_MARGIN_BYTES;
+/// The same for the tables of runs, which only an archive has.
+const RUN_TABLE_BYTES: u64 = (2 * 20) << 10;
 /// A migration without a log keeps the old and the new version of each page in memory.
 const MAX_UNLOGGED_INDEX_BYTES: u64 = 256 << 20;
 /// Bounds the size of one payload in a [`Salvage`], and of its rows in a rebuild until that has found its record.
@@ -46,13 +48,14 @@ pub fn read_index_bytes(connection: &Connection) -> Result<u64> {
 /// Returns an upper bound of the free space that a migration needs: it may rewrite every page, and add as many. From release
 /// 0.3.0 on, only the blocks that have headers or summaries may change. Each takes its page and a new one in the log, and that in the index.
 pub fn estimate_required_bytes(connection: &Connection, config: &StoreConfig) -> Result<u64> {
-    let max_bytes = 2 * read_index_bytes(connection)? + NEW_TABLE_BYTES;
+    let table_bytes = NEW_TABLE_BYTES + if config.get_profile().is_archive { RUN_TABLE_BYTES } else { 0 };
+    let max_bytes = 2 * read_index_bytes(connection)? + table_bytes;
     if !needs_only_small_migrations(connection, config)? {
         return Ok(max_bytes);
     }
     let sql = "SELECT count(*) FROM (SELECT stream, sequence / 64 FROM headers UNION SELECT stream, block FROM header_blocks)";
     let block_count: u32 = connection.query_row(sql, [], |row| row.get(0))?;
-    Ok(max_bytes.min(3 * PAGE_BYTES as u64 * u64::from(block_count) + NEW_TABLE_BYTES))
+    Ok(max_bytes.min(3 * PAGE_BYTES as u64 * u64::from(block_count) + table_bytes))
 }
 
 /// Returns the whole payloads in the cache class that cannot be at risk: other nodes' observations first, and then oldest

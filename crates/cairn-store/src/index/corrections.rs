@@ -17,7 +17,6 @@ use rusqlite::{Connection, OptionalExtension, Params};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::mark_retention::{Mark, select_retained_arrivals};
-use super::runs::record_correction;
 use crate::error::Result;
 
 /// The capture time of a row of `successors`. Releases before 0.3.0 may have written an arrival time into `effective_at`.
@@ -139,7 +138,6 @@ impl Successor {
         let mut statement = connection.prepare_cached("INSERT OR IGNORE INTO corrections VALUES (?, ?)")?;
         for prefix in &self.predecessor_prefixes {
             statement.execute([*prefix as i64, arrival])?;
-            record_correction(connection, *prefix)?;
         }
         Ok(())
     }

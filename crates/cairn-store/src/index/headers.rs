@@ -137,7 +137,7 @@ pub fn insert_header(index: &mut IndexChange, rows: &HeaderRows) -> Result<()> {
         return Ok(());
     }
     index.state.generation = arrival;
-    rows.spatial_rows.insert(index.connection, Holding::Header, arrival)
+    rows.spatial_rows.insert(index.connection, index.profile, Holding::Header, arrival)
 }
 
 /// Returns the size of the deleted envelopes.

@@ -18,6 +18,8 @@ use crate::record::Records;
 /// every missing migration. Each runs once, in the order of this list.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Backfill {
+    /// Only an archive has them. They stay empty until the node runs.
+    RunTables,
     LiveStreams,
     SpatialRows,
     HeaderBlocks,
@@ -47,7 +49,7 @@ const MIGRATIONS: &[Migration] = &[
     Migration { sql: include_str!("migrations/forgotten_corrections.sql"), backfill: None },
     // Release 0.4.0 kept the summaries that release 0.3.0 had relayed without their footprints.
     Migration { sql: "", backfill: Some(Backfill::IncompleteSummaries) },
-    Migration { sql: include_str!("migrations/runs.sql"), backfill: None },
+    Migration { sql: "", backfill: Some(Backfill::RunTables) },
 ];
 
 /// The schema versions, from that of release 0.3.0 on, whose migration writes only new tables, single rows and the rows of blocks.
@@ -91,6 +93,10 @@ pub fn migrate_schema(
     migrations.iter().try_for_each(|migration| transaction.execute_batch(migration.sql))?;
     for backfill in migrations.iter().filter_map(|migration| migration.backfill).collect::<BTreeSet<_>>() {
         match backfill {
+            Backfill::RunTables if config.get_profile().is_archive => {
+                transaction.execute_batch(include_str!("migrations/runs.sql"))?
+            }
+            Backfill::RunTables => {}
             Backfill::LiveStreams => super::streams::mark_all_live(&transaction, config, records)?,
             Backfill::HeaderBlocks => super::header_blocks::derive_blocks(&transaction, &config.fleet)?,
             Backfill::IncompleteSummaries => {
@@ -130,7 +136,7 @@ fn derive_spatial_rows(connection: &Connection, config: &StoreConfig, records: &
             };
             let item = envelope.to_item(&config.fleet);
             let spatial_rows = SpatialRows::new(&item, &envelope, config.fleet.model.resolution, copies_header);
-            spatial_rows.insert(connection, Holding::Payload, row.arrival)?;
+            spatial_rows.insert(connection, config.get_profile(), Holding::Payload, row.arrival)?;
             update.execute((spatial_rows.get_first_key(), spatial_rows.encode_keys(), row.arrival))?;
         }
     }

@@ -1,4 +1,5 @@
-//! The tables of [runs](cairn_model::item_run), and what each change of the spatial index does to them.
+//! The tables of [runs](cairn_model::item_run), and what each change of the spatial index does to them. Only an
+//! archive has them.
 //!
 //! In every snapshot, a run that is not stale and its rows of `unsealed_rows` together stand for all rows of their key and
 //! period. A new row is listed in `unsealed_rows`. Anything that changes the meaning of an entry makes its run stale.

@@ -15,13 +15,14 @@ use cairn_model::footprint::get_search_margin_m;
 use cairn_model::grid::{Cell, Coverage, Region, Resolution, Tile, get_max_radius_m};
 use cairn_model::item::Item;
 use cairn_model::shape::Rasterizer;
+use cairn_model::storage::StorageProfile;
 use h3o::CellIndex;
 use prost::Message;
 use rusqlite::Connection;
 
 use super::corrections::{Successor, delete_successor};
 use super::item_row::{ItemRow, count_unused_bits};
-use super::runs::{RowKey, record_deletion, record_insertion};
+use super::runs::{RowKey, record_correction, record_insertion};
 use super::write::MAX_INLINE_ENVELOPE_BYTES;
 use crate::error::Result;
 
@@ -130,13 +131,23 @@ impl SpatialRows {
     }
 
     /// `arrival` is unique among payloads and headers together.
-    pub fn insert(&self, connection: &Connection, holding: Holding, arrival: i64) -> Result<()> {
+    pub fn insert(
+        &self,
+        connection: &Connection,
+        profile: StorageProfile,
+        holding: Holding,
+        arrival: i64,
+    ) -> Result<()> {
         let sql = format!("INSERT INTO {} VALUES (?, ?, ?, ?)", holding.get_table_name());
         let mut statement = connection.prepare_cached(&sql)?;
         for key in &self.keys {
             statement.execute((key.0 as i64, self.captured_at, arrival, &self.value))?;
+        }
+        if profile.is_archive {
             let row = RowKey { holding, captured_at: self.captured_at, arrival };
-            record_insertion(connection, *key, row, self.id_prefix)?;
+            self.keys.iter().try_for_each(|key| record_insertion(connection, *key, row, self.id_prefix))?;
+            let mut predecessors = self.successor.iter().flat_map(Successor::iter_predecessors);
+            predecessors.try_for_each(|prefix| record_correction(connection, prefix))?;
         }
         self.successor.as_ref().map_or(Ok(()), |successor| successor.insert(connection, arrival))
     }
@@ -158,9 +169,6 @@ pub fn delete_spatial_rows(
     let mut statement = connection.prepare_cached(&sql)?;
     for key in decode_keys(all_tiles) {
         statement.execute([key.0 as i64, captured_at, arrival])?;
-        if holding == Holding::Payload {
-            record_deletion(connection, key, captured_at)?;
-        }
     }
     delete_successor(connection, arrival)
 }

@@ -20,7 +20,8 @@ use super::file::IndexFile;
 use super::header_blocks::index_known_kinds;
 use super::migrations::migrate_schema;
 use super::row::PayloadRow;
-use super::tiles::{Holding, SpatialRows, delete_spatial_rows};
+use super::runs::record_deletion;
+use super::tiles::{Holding, SpatialRows, decode_keys, delete_spatial_rows};
 use super::vfs::{keep_log_files, reserve_trailers};
 use crate::config::{DurableStep, FaultInjector, StoreConfig};
 use crate::directory::is_nearly_full;
@@ -198,7 +199,7 @@ impl Index {
 pub struct IndexChange<'a> {
     pub connection: &'a Connection,
     pub state: IndexState,
-    profile: StorageProfile,
+    pub profile: StorageProfile,
 }
 
 /// Returns the key in `alias_words` of `alias`, and its bit there.
@@ -267,7 +268,7 @@ impl IndexChange<'_> {
             ],
         )?;
         if let Some(spatial_rows) = spatial_rows {
-            spatial_rows.insert(self.connection, Holding::Payload, arrival)?;
+            spatial_rows.insert(self.connection, self.profile, Holding::Payload, arrival)?;
         }
         if self.profile.has_sole_copies && row.is_whole() {
             delete_loss(self.connection, item.alias)?;
@@ -290,6 +291,9 @@ impl IndexChange<'_> {
             self.connection.prepare_cached("SELECT captured_at, all_tiles FROM payloads WHERE arrival = ?")?;
         let (captured_at, all_tiles): (_, Vec<u8>) = statement.query_row([row.arrival], |row| row.try_into())?;
         delete_spatial_rows(self.connection, Holding::Payload, row.arrival, captured_at, &all_tiles)?;
+        if self.profile.is_archive {
+            decode_keys(&all_tiles).try_for_each(|key| record_deletion(self.connection, key, captured_at))?;
+        }
         self.execute("DELETE FROM payloads WHERE arrival = ?", [row.arrival])
     }
 
