@@ -126,6 +126,9 @@ def test_pending_headers_completeness_and_corrections_are_shown(page: Page, stat
         for coverage in answer["coverage"].values():
             coverage["complete_through"] = coverage["complete_through"] and answer["answered_at"]
         answer["coverage"]["thaw_hole"].update(complete_since="2027-06-23T00:00:00Z", lacks_history=True)
+        notes = {"complete_since": "2020-01-01T00:00:00Z", "lacks_history": False, "max_history_s": 691200}
+        answer["coverage"]["old_note"] = answer["coverage"]["thaw_hole"] | notes | {"complete_station": "north"}
+        answer["coverage"]["old_note"]["known"] = {"size_bytes": 0, "on_board_bytes": 0}
         answer["coverage"]["thaw_hole"]["known"].update(size_bytes=9000, on_board_bytes=4000, value=8, on_board_value=6)
 
     edit_responses(page, "query", make_pending)
@@ -143,6 +146,7 @@ def test_pending_headers_completeness_and_corrections_are_shown(page: Page, stat
     expect(page.locator("#coverage")).to_contain_text("Not on board: 5 kB, with 25.0% of the known value")
     expect(page.locator("#answer")).to_contain_text(re.compile(r"Estimated recall: \d"))
     expect(page.get_by_text("Captures before 2027-06-23 00:00 UTC may be missing: thaw_hole.")).to_be_visible()
+    expect(page.get_by_text("Captures over 8.0 d old are obsolete, and may be missing: old_note.")).to_be_visible()
 
 
 def test_small_hazards_stand_out_and_a_correction_links_to_its_original(

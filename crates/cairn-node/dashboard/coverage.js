@@ -35,6 +35,7 @@ export function createCoverageSummary(answer) {
         ),
     ),
     ...describeHistoryLimits(kinds).map(createWarning),
+    ...describeObsoleteHistory(kinds).map((text) => createElement("p", { class: "muted" }, text)),
     emptyKinds.length > 0
       ? createElement("p", { class: "muted" }, `None known: ${emptyKinds.map(([kind]) => kind).join(", ")}.`)
       : "",
@@ -59,6 +60,18 @@ function describeHistoryLimits(kinds) {
   const byLimit = Map.groupBy(limited, ([, { complete_since }]) => formatDateTime(complete_since ?? 0).slice(0, -3));
   return [...byLimit].map(
     ([limit, group]) => `Captures before ${limit} UTC may be missing: ${group.map(([kind]) => kind).join(", ")}.`,
+  );
+}
+
+/**
+ * Names the kinds that are complete only as far back as their `max_history_s`.
+ * @param {[string, KindCoverage][]} kinds
+ */
+function describeObsoleteHistory(kinds) {
+  return kinds.flatMap(([kind, { complete_since, lacks_history, max_history_s }]) =>
+    max_history_s && !lacks_history && complete_since && !complete_since.startsWith("0001-")
+      ? [`Captures over ${formatDuration(max_history_s)} old are obsolete, and may be missing: ${kind}.`]
+      : [],
   );
 }
 

@@ -98,6 +98,7 @@ export interface KindCoverage {
   complete_through: string | null;
   complete_station: string | null;
   lacks_history: boolean;
+  max_history_s: number | null;
   known: {
     covered_cell_count: number;
     size_bytes: number;

@@ -4,6 +4,7 @@ mod answers;
 mod archive;
 mod commands;
 mod corruption;
+mod history;
 mod prefill;
 mod puts;
 mod queries;
@@ -40,6 +41,8 @@ enum Command {
     Archive(archive::Arguments),
     /// The repair of a station whose every payload is corrupt
     Corruption(corruption::Arguments),
+    /// The time and bytes until a robot has a valley's history, and its queries there
+    History(history::Arguments),
     /// Synced puts on a robot, against raw synced writes and dtn7
     Puts(puts::Arguments),
     /// Queries on a robot during a pass
@@ -57,6 +60,7 @@ async fn main() -> anyhow::Result<()> {
         Command::Restarts(arguments) => restarts::measure_restarts(&arguments, &executable).await,
         Command::Archive(arguments) => archive::measure_archive(&arguments, &executable).await,
         Command::Corruption(arguments) => corruption::measure_repair(&arguments, &executable).await,
+        Command::History(arguments) => history::measure_history(&arguments, &executable).await,
         Command::Puts(arguments) => puts::measure_puts(&arguments, &executable).await,
         Command::Queries(arguments) => queries::measure_queries(&arguments, &executable).await,
         Command::Valley(arguments) => valley::measure_valley(&arguments, &executable).await,
