@@ -60,3 +60,11 @@ impl ObsoleteAliases {
         self.aliases.set_word(key.stream, key.index, 0);
     }
 }
+
+/// The obsolete headers that one write deletes.
+#[derive(Default)]
+pub struct Pruning {
+    pub words: Vec<AliasWord>,
+    /// Covers `words`.
+    pub until: Omissions,
+}

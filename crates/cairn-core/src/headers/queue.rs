@@ -279,8 +279,9 @@ impl HeaderQueue {
         (self.words.count_sources(), self.queued_count * MIN_HEADER_BYTES)
     }
 
-    pub fn has_outdated_backlog(&self) -> bool {
-        self.has_outdated_backlog
+    /// Returns whether the backlog is empty, and a comparison may add to it.
+    pub fn needs_comparison(&self) -> bool {
+        self.has_outdated_backlog && self.backlog.is_empty()
     }
 
     pub fn request(&self) -> &PeerRequest {

@@ -14,7 +14,7 @@ use crate::timer::{Timer, has_elapsed};
 const CLAIM_PERIOD_MS: i64 = 30_000;
 /// At most this many sources' recent headers are gaps of a claim. With more, an older claim without gaps is of more use.
 const MAX_UNSENT_SOURCE_COUNT: usize = 4;
-/// The backlog is derived again at most this often between claims.
+/// An empty backlog is derived again at most this often between claims.
 const BACKLOG_PERIOD_MS: i64 = 3000;
 /// The sender asks for an acknowledgement after this many bytes, so that a fast link cannot outrun the peer's store.
 const WINDOW_BYTES: usize = 256 << 10;
@@ -100,7 +100,7 @@ impl HeaderSender {
         if self.remaining_bytes == 0 || (is_window_full && self.awaited_index.is_some()) {
             return None;
         }
-        if self.queue.has_outdated_backlog() && self.backlog_timer.poll(now, BACKLOG_PERIOD_MS) {
+        if self.queue.needs_comparison() && self.backlog_timer.poll(now, BACKLOG_PERIOD_MS) {
             self.queue.compare_index(index);
             self.was_claim_partial = true;
         }

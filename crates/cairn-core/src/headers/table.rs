@@ -4,6 +4,8 @@
 //! of pending headers, deletions with the marks and state that match them, copies of held payloads' headers, copies of a tile's history, and a write
 //! of the state that only dates a station's claims. The last two take turns. Copies for other stations follow them.
 
+mod removal;
+
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,7 +22,7 @@ use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::gap::insert_gap;
 use cairn_model::grid::Tile;
 use cairn_model::header_block::{BlockKey, HeaderBlock};
-use cairn_model::header_message::{AliasWord, HeaderBatch, HeaderClaim};
+use cairn_model::header_message::{HeaderBatch, HeaderClaim};
 use cairn_model::header_storage::{HeaderWrite, RestoredHeaders, WrittenHeaders};
 use cairn_model::item::Item;
 use cairn_model::value::KindSet;
@@ -33,19 +35,18 @@ use super::copies::{PayloadCopies, PayloadCopy, PayloadSource};
 use super::eviction::{EvictionView, SourceLimits};
 use super::history::ListedHoldings;
 use super::index::{HeaderIndex, IndexedBlock};
-use super::obsolete::{iter_obsolete_gaps, select_obsolete_bits};
+use super::obsolete::{Pruning, iter_obsolete_gaps};
 use super::pending::{PendingCheck, PendingList};
 use super::queue::Arrival;
 use super::retracted::{RetractedHeaders, StoredExemptions};
 use super::rules::HeaderRules;
-use super::scope::{Priority, Scope};
+use super::scope::Scope;
 use super::trimmed::TrimmedAliases;
 use crate::timer::{Timer, has_elapsed};
 
 const COPY_TILE_COUNT: usize = 16;
 /// The blocks that one write deletes. That takes the store about 0.1 s, during which it commits no payload.
 const DELETION_BLOCK_COUNT: usize = 64;
-const EXPIRY_PERIOD_MS: i64 = 12 * 3_600_000;
 const RETRY_MS: i64 = 10_000;
 /// A station with gaps looks for their payloads this often.
 const GAP_CHECK_PERIOD_MS: i64 = 30_000;
@@ -99,14 +100,6 @@ struct StoredState {
     settled: Option<EncodedAliasSet>,
     #[prost(message, repeated, tag = "31")]
     obsolete_until: Vec<KindSince>,
-}
-
-/// The obsolete headers that one write deletes.
-#[derive(Default)]
-struct Pruning {
-    words: Vec<AliasWord>,
-    /// Covers `words`.
-    until: Omissions,
 }
 
 enum LocalWrite {
@@ -778,176 +771,6 @@ impl HeaderTable {
         self.remove_retracted(retracted, rules);
         let has_deletions = self.delete_blocks(renumbered, rules);
         TableChange { arrivals, ..TableChange::from_invalidation(self.trim_if_full(rules) || has_deletions) }
-    }
-
-    pub fn set_capacity(&mut self, capacity_bytes: u64, rules: &HeaderRules) -> TableChange {
-        self.capacity_bytes = capacity_bytes;
-        TableChange::from_invalidation(self.trim_if_full(rules))
-    }
-
-    /// Once less than an eighth of the capacity is free, the table declines what it would delete to free a quarter, unless
-    /// it is [a station's](super::trimmed). It deletes that only when other headers leave less than a sixteenth, because
-    /// the oldest have arrived last. Returns whether its requests are outdated.
-    fn trim_if_full(&mut self, rules: &HeaderRules) -> bool {
-        self.delete_blocks(self.retracted.select_excess(self.capacity_bytes, &self.scope, rules), rules);
-        let is_station = matches!(self.claims, Claims::Station(_));
-        let allocated_bytes = self.index.allocated_bytes();
-        if allocated_bytes > self.get_full_bytes() {
-            let needs_deletion = allocated_bytes > self.capacity_bytes / 16 * 15;
-            // Between its start and its first pass, a robot requests nothing and cannot tell which blocks it needs.
-            let lacks_scope = matches!(self.claims, Claims::Robot(_)) && self.scope.zones().is_none();
-            // A selection sorts every block.
-            if !needs_deletion && (lacks_scope || allocated_bytes < self.limited_bytes + self.capacity_bytes / 64) {
-                return false;
-            }
-            let (excess_bytes, mut limits) =
-                (allocated_bytes - self.capacity_bytes / 8 * 6, self.source_limits.clone());
-            let pending = if needs_deletion { self.pending.listed() } else { &AliasSet::new() };
-            let victims = self.get_eviction_view(pending, rules).select_victims(excess_bytes, &mut limits);
-            let previous_limits = std::mem::replace(&mut self.source_limits, limits);
-            if needs_deletion {
-                self.limited_bytes = 0;
-                if is_station {
-                    self.trimmed.insert_blocks(&self.index, &victims);
-                }
-                return self.delete_blocks(victims, rules) && !is_station;
-            }
-            self.limited_bytes = allocated_bytes;
-            // A station's deletion then spares those that have pending headers, which no archive could restore.
-            if is_station {
-                let blocks = victims.iter().filter_map(|key| Some((*key, self.index.get_block(*key)?.content.clone())));
-                blocks.for_each(|(key, block)| self.pending.add_block(key, block));
-            }
-            if is_station || self.source_limits == previous_limits {
-                return false;
-            }
-            // Otherwise an earlier claim with the whole history would hide from answers that the table declines headers.
-            for block in victims.iter().filter_map(|key| self.index.get_block(*key)) {
-                self.claims.record_deletion(&block.content, &self.scope, rules);
-            }
-            self.needs_update = true;
-            return true;
-        }
-        self.limited_bytes = 0;
-        if allocated_bytes < self.capacity_bytes / 2 {
-            self.source_limits.clear();
-            self.trimmed.clear();
-            self.close_table_gaps();
-        }
-        false
-    }
-
-    /// Every 12 hours, deletes the blocks that are past their retention. A robot keeps those in its scope. A station
-    /// keeps those with a header whose payload it lacks, because it could not copy that header from its archive again.
-    pub fn remove_expired(&mut self, rules: &HeaderRules, now: Timestamp) -> TableChange {
-        self.needs_update |= self.retracted.expire_exemptions(rules, now);
-        // The clock has stepped back, or a manifest has raised a kind's `max_age_s`.
-        if !self.skipped_until.is_empty()
-            && self.skipped_until.exceeds_limits(rules.distinct_kinds(), &rules.list_speculation_starts(now))
-        {
-            self.clear_skipped(rules);
-            return TableChange::from_invalidation(true);
-        }
-        // Likewise for `max_history_s`.
-        let obsolete_until = self.index.obsolete().until();
-        if !obsolete_until.is_empty() && obsolete_until.exceeds_limits(KindSet::ALL, &rules.list_history_starts(now)) {
-            self.index.clear_obsolete();
-            if let Claims::Station(claims) = &mut self.claims {
-                claims.clear_history();
-            }
-            return TableChange::from_invalidation(true);
-        }
-        let is_robot = matches!(self.claims, Claims::Robot(_));
-        if let Some(history_ms) = rules.find_shortest_history_ms().filter(|_| is_robot)
-            && self.pruning_timer.poll(now, (history_ms / 16).clamp(RETRY_MS, EXPIRY_PERIOD_MS))
-        {
-            let obsolete_until = rules.list_obsolete_until(self.limit_to_newest(now));
-            let blocks = self.index.iter_blocks().filter(|(_, IndexedBlock { content, .. })| {
-                select_obsolete_bits(content, &obsolete_until, rules.resolution()) & content.get_header_bits() != 0
-            });
-            self.unpruned_keys = blocks.map(|(key, _)| key).collect();
-            self.needs_update |= !self.unpruned_keys.is_empty();
-        }
-        if !self.expiry_timer.poll(now, EXPIRY_PERIOD_MS) {
-            return TableChange::default();
-        }
-        let retention_start = rules.get_retention_start(self.limit_to_newest(now));
-        if matches!(self.claims, Claims::Station(_)) {
-            let has_expired = self.iter_expired(retention_start).next().is_some();
-            self.unchecked_retention_start = has_expired.then_some(retention_start);
-            return TableChange::default();
-        }
-        let is_kept = |block: &HeaderBlock| is_robot && self.scope.get_block_priority(block) != Priority::Unrequested;
-        let keys =
-            Vec::from_iter(self.iter_expired(retention_start).filter(|(_, block)| !is_kept(block)).map(|(key, _)| key));
-        for block in keys.iter().filter_map(|key| self.index.get_block(*key)) {
-            self.claims.record_expiry(&block.content, rules);
-        }
-        TableChange::from_invalidation(self.delete_blocks(keys, rules))
-    }
-
-    /// Returns the time up to which ages count. It is that of the newest header at most, so a clock that runs ahead
-    /// expires nothing.
-    fn limit_to_newest(&self, now: Timestamp) -> Timestamp {
-        self.index.iter_blocks().map(|(_, block)| block.retained_from).max().unwrap_or(now).min(now)
-    }
-
-    /// Returns the obsolete headers that the next write deletes. It deletes whole the blocks that have nothing else.
-    fn start_pruning(&mut self, rules: &HeaderRules, now: Timestamp) -> Pruning {
-        let keys = self.unpruned_keys.split_off(self.unpruned_keys.len().saturating_sub(DELETION_BLOCK_COUNT));
-        let (obsolete_until, mut pruning, mut emptied) =
-            (rules.list_obsolete_until(now), Pruning::default(), Vec::new());
-        for (key, block) in keys.into_iter().filter_map(|key| Some((key, &self.index.get_block(key)?.content))) {
-            let bits = select_obsolete_bits(block, &obsolete_until, rules.resolution()) & block.get_header_bits();
-            pruning.until.record_omission(block.collect_kinds(bits), block.latest_at);
-            emptied.extend((bits == block.get_member_bits()).then_some(key));
-            pruning.words.extend((bits != 0 && bits != block.get_member_bits()).then(|| key.to_word(bits)));
-        }
-        self.record_pruning(&pruning.until);
-        self.delete_blocks(emptied, rules);
-        pruning
-    }
-
-    fn record_pruning(&mut self, until: &Omissions) {
-        self.index.insert_obsolete([], until);
-        if let Claims::Robot(marks) = &mut self.claims {
-            iter_obsolete_gaps(until).for_each(|gap| marks.add_gap(gap));
-        }
-    }
-
-    fn iter_expired(&self, retention_start: Timestamp) -> impl Iterator<Item = (BlockKey, &HeaderBlock)> {
-        let expired = self.index.iter_blocks().filter(move |(key, block)| {
-            block.retained_from < retention_start && self.retracted.exempt().get_word(key.stream, key.index) == 0
-        });
-        expired.map(|(key, block)| (key, &*block.content))
-    }
-
-    /// Returns the result of [`Self::remove_from_index`].
-    fn delete_blocks(&mut self, mut keys: Vec<BlockKey>, rules: &HeaderRules) -> bool {
-        let has_deletions = self.remove_from_index(&keys, rules);
-        self.needs_update |= !keys.is_empty();
-        self.pending_deletions.append(&mut keys);
-        has_deletions
-    }
-
-    /// Returns whether the index had any of the blocks, other than retracted ones, which no claim covers.
-    fn remove_from_index(&mut self, keys: &[BlockKey], rules: &HeaderRules) -> bool {
-        let mut has_deletions = false;
-        for key in keys {
-            self.retracted.remove_block(*key);
-            self.listed_holdings.record_deletion(&self.index, *key, rules.resolution());
-            let Some(block) = self.index.remove_block(*key) else { continue };
-            if !is_retracted(*key, &block, rules) {
-                self.claims.record_deletion(&block, &self.scope, rules);
-                has_deletions = true;
-            }
-            if matches!(self.claims, Claims::Station(_)) {
-                self.comparison.record_deletion(*key, &block, rules);
-                self.pending.add_block(*key, block);
-                self.has_outdated_gaps = true;
-            }
-        }
-        has_deletions
     }
 
     /// Returns the next write, unless one is in progress. Copies of payloads' headers wait for `may_copy`.
