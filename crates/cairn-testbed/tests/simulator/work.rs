@@ -51,6 +51,7 @@ fn events_and_allocations_per_transfer_stay_below_their_ceilings() {
     assert!(simulation.report.is_valid() && transfer_count > 100_000, "transfer_count {transfer_count}");
     let counts = [("events", sum_nodes(|node| node.event_count), 3.85), ("allocations", allocation_count, 23.1)];
     let per_transfer = counts.map(|(name, count, measured)| (name, count as f64 / transfer_count as f64, measured));
+    println!("{per_transfer:.2?}");
     assert!(
         per_transfer.iter().all(|(_, actual, measured)| *actual <= MAX_GROWTH * measured),
         "a count per transfer has grown by over a fifth; (name, actual, measured): {per_transfer:.2?}"
