@@ -20,9 +20,6 @@ use super::profile::{LinkProfile, PACKET_BYTES, TIMER_RESOLUTION};
 use super::sender::compute_read_ahead_bytes;
 use crate::handle::Reporter;
 
-/// The time between two bursts, and a little more.
-const MAX_ACK_WAIT_MS: u64 = 40;
-
 /// What the link's own rate and windows allow now.
 #[derive(Clone, Copy, PartialEq)]
 enum Allowance {
@@ -81,7 +78,7 @@ impl BurstWriter {
     /// Returns when the next burst is due, if that is so soon that ACKs can wait for it and save a packet.
     pub fn find_imminent_burst(&self, now: Instant) -> Option<Instant> {
         let is_paced = self.profile.is_planned && self.awaits_only_pacer;
-        let is_soon = now < self.retry_at && self.retry_at <= now + self.profile.scale_duration(MAX_ACK_WAIT_MS, 0);
+        let is_soon = now < self.retry_at && self.retry_at <= now + self.pacer.get_max_burst_interval();
         (is_paced && is_soon && self.has_data()).then_some(self.retry_at)
     }
 

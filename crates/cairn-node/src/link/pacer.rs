@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use quinn_proto::ConnectionStats;
 
-use super::profile::{LinkProfile, PACKET_BYTES, UTILIZATION};
+use super::profile::{LinkProfile, PACKET_BYTES, TIMER_RESOLUTION, UTILIZATION};
 
 /// The QUIC short header, the AEAD tag and one STREAM frame header.
 const QUIC_OVERHEAD_BYTES: usize = 29;
@@ -15,6 +15,8 @@ const QUIC_OVERHEAD_BYTES: usize = 29;
 const ACK_RESERVE_BYTES: usize = 24;
 /// QUIC pads a handshake datagram to 1,200 bytes.
 const HANDSHAKE_DATAGRAM_BYTES: f64 = 1228.0;
+/// The air time of a burst on a planned link. A tick adds to it, because a crowd makes each system call count.
+const BURST_MS: u64 = 37;
 const MAX_BURST_PACKET_COUNT: f64 = 60.0;
 /// A link on a beam saves up to this much of its contact's rate, and may spend that at the rate of the whole carrier.
 const MAX_CREDIT_MS: u64 = 2000;
@@ -62,6 +64,11 @@ impl Pacer {
         self.tick_period = period;
     }
 
+    /// Returns the longest time between the bursts of a planned link that sends several packets in each.
+    pub fn get_max_burst_interval(&self) -> Duration {
+        self.profile.scale_duration(BURST_MS, 0) + self.tick_period + TIMER_RESOLUTION
+    }
+
     /// Returns the wire bytes per real second that the link can take during the next `period`.
     pub fn get_rate(&self, period: Duration) -> f64 {
         let add_credit = |mean_rate| mean_rate + self.credit_bytes.max(0.0) / period.as_secs_f64();
@@ -71,7 +78,10 @@ impl Pacer {
     /// Returns the stream bytes to write at once. They fill a whole number of packets.
     pub fn get_burst_bytes(&self) -> usize {
         // Congestion control would take the queue behind a long burst for congestion.
-        let duration = self.profile.scale_duration(if self.profile.is_planned { 37 } else { 10 }, 5);
+        let duration = match self.profile.is_planned {
+            true => self.profile.scale_duration(BURST_MS, 5) + self.tick_period,
+            false => self.profile.scale_duration(10, 5),
+        };
         let packet_count = self.get_rate(duration) * duration.as_secs_f64() / PACKET_BYTES;
         self.count_stream_bytes(packet_count.clamp(1.0, MAX_BURST_PACKET_COUNT) as usize)
     }
@@ -131,7 +141,8 @@ impl Pacer {
 
     /// The bucket lets the sender make up for a late timer.
     fn get_bucket_bytes(&self) -> f64 {
-        (self.rate * (self.profile.scale_duration(28, 15) + self.tick_period).as_secs_f64()).clamp(PACKET_BYTES, 1e6)
+        (self.rate * (self.profile.scale_duration(28, 15) + self.tick_period / 2).as_secs_f64())
+            .clamp(PACKET_BYTES, 1e6)
     }
 }
 

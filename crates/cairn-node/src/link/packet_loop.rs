@@ -49,9 +49,13 @@ impl Sockets {
         self.0[usize::from(address.is_ipv6())].as_ref()
     }
 
-    /// See [`LinkSocket::send_transmit`].
-    fn send_transmit(&mut self, transmit: Transmit, buffer: &[u8]) -> usize {
-        self.get_entry(transmit.destination).as_mut().map_or(0, |socket| socket.send_transmit(transmit, buffer))
+    /// See [`LinkSocket::queue_transmit`].
+    fn queue_transmit(&mut self, transmit: Transmit, buffer: &[u8]) -> usize {
+        self.get_entry(transmit.destination).as_mut().map_or(0, |socket| socket.queue_transmit(&transmit, buffer))
+    }
+
+    fn flush_transmits(&mut self) {
+        self.iter_mut().for_each(LinkSocket::flush_transmits);
     }
 
     fn iter_mut(&mut self) -> impl Iterator<Item = &mut LinkSocket> {
@@ -136,7 +140,8 @@ impl PacketLoop {
 
     /// Sends a datagram that belongs to no connection.
     fn send_response(&mut self, transmit: Transmit, buffer: &[u8]) {
-        let wire_bytes = self.sockets.send_transmit(transmit, buffer);
+        let wire_bytes = self.sockets.queue_transmit(transmit, buffer);
+        self.sockets.flush_transmits();
         self.beam.iter_mut().for_each(|beam| beam.record_unpaced_send(wire_bytes));
     }
 
@@ -267,13 +272,14 @@ impl PacketLoop {
 
     fn run_round(&mut self) {
         let started_at = Instant::now();
-        self.sockets.iter_mut().for_each(LinkSocket::retry_refused_transmit);
+        self.sockets.flush_transmits();
         let has_unread_datagrams = self.receive_datagrams();
         let now = Instant::now();
         for handle in self.wake_queue.handles.lock().drain(..) {
             self.slots.get_mut(handle.0).into_iter().flatten().for_each(|slot| slot.schedule_visit(now));
         }
         self.visit_connections(now);
+        self.sockets.flush_transmits();
         let due_at = self.review_slots(now);
         self.round_at = match self.tick.period {
             _ if has_unread_datagrams => now,

@@ -210,7 +210,8 @@ impl LinkProfile {
         RateLimits {
             initial_rate: self.send_rate,
             min_rate: MIN_RATE_BPS / 8.0 * self.speed,
-            max_rate: self.get_max_peak_rate(),
+            max_rate: self.max_send_rate,
+            max_peak_rate: self.get_max_peak_rate(),
             random_loss: self.loss.into(),
             min_round_duration: self.scale_duration(250, 50),
         }

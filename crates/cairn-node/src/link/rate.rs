@@ -20,6 +20,8 @@ const PROBE_GAIN: f64 = 1.25;
 const GROWTH_GAIN: f64 = 2.5;
 /// An estimate of at least this share of `max_rate` counts as `max_rate`, so that noise costs no air time.
 const MIN_FULL_RATE_SHARE: f64 = 0.9;
+/// A round that carries this share of `max_rate` shows that the link is not far slower than published.
+const MIN_PROVEN_SHARE: f64 = 0.8;
 /// More loss than this is never taken for random loss.
 const MAX_RANDOM_LOSS: f64 = 0.45;
 /// Fewer packets give too noisy a loss ratio.
@@ -36,6 +38,8 @@ pub struct RateLimits {
     pub min_rate: f64,
     /// Infinite on a link without a published rate.
     pub max_rate: f64,
+    /// Replaces `max_rate` once the link has carried that. It is higher only on a beam.
+    pub max_peak_rate: f64,
     /// The expected probability that a packet is lost at any rate.
     pub random_loss: f64,
     pub min_round_duration: Duration,
@@ -259,8 +263,12 @@ impl RateEstimator {
         if self.samples.len() == HISTORY_ROUND_COUNT {
             self.samples.pop_front();
         }
+        let carried_rate = sample.sent_rate * sample.compute_carried_share(self.expected_share);
         self.samples.push_back(sample);
         self.update_estimate();
+        if self.limits.max_peak_rate > self.limits.max_rate && carried_rate >= MIN_PROVEN_SHARE * self.limits.max_rate {
+            (self.limits.max_rate, self.is_growing) = (self.limits.max_peak_rate, true);
+        }
     }
 
     /// Returns whether `sample` is a drain round whose losses can only be random. After a worse overload than a probe, the

@@ -1,6 +1,6 @@
 //! The UDP sockets that carry QUIC and beacons.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -25,6 +25,8 @@ use super::dial_log::DialLog;
 const BUFFER_BYTES: usize = 16 << 20;
 /// The most that receive offload joins, or that segmentation offload takes.
 pub const MAX_MESSAGE_BYTES: usize = 65_535;
+/// Sends that follow each other at once find the device, or a local receiver, still awake from the last.
+const MAX_QUEUED_BYTES: usize = 192 << 10;
 /// Set in the first byte of every QUIC packet of a handshake, and of no later one.
 const LONG_HEADER_BIT: u8 = 0x80;
 /// Dials that are never answered leave entries behind.
@@ -65,8 +67,11 @@ pub struct LinkSocket {
     state: UdpSocketState,
     /// `None` while the packet loop polls the socket, because the runtime would wake for each datagram.
     readiness: Option<AsyncFd<Arc<UdpSocket>>>,
-    /// What the kernel's full buffer has refused. Nothing else is sent before it.
-    refused: Option<(quinn_proto::Transmit, Vec<u8>)>,
+    /// What waits for [`Self::flush_transmits`]. The contents follow each other in `queued_contents`.
+    queued: VecDeque<quinn_proto::Transmit>,
+    queued_contents: Vec<u8>,
+    /// Whether the kernel's buffer was full at the last flush.
+    is_blocked: bool,
     beacons: mpsc::Sender<ReceivedBeacon>,
     /// By destination: whether the first datagram has been sent.
     duplicated_handshakes: HashMap<SocketAddr, bool>,
@@ -86,7 +91,9 @@ impl LinkSocket {
             state: UdpSocketState::new((&socket).into())?,
             socket: Arc::new(socket),
             readiness: None,
-            refused: None,
+            queued: VecDeque::new(),
+            queued_contents: Vec::new(),
+            is_blocked: false,
             beacons,
             duplicated_handshakes: HashMap::new(),
             dials: Arc::default(),
@@ -152,38 +159,42 @@ impl LinkSocket {
 
     /// Returns whether the kernel's buffer is full, so that the caller must not send.
     pub fn is_blocked(&self) -> bool {
-        self.refused.is_some()
+        self.is_blocked
     }
 
-    pub fn retry_refused_transmit(&mut self) {
-        if let Some((transmit, contents)) = self.refused.take() {
-            self.send_transmit(transmit, &contents);
-        }
-    }
-
-    /// Sends the start of `buffer` that `transmit` describes, and returns its wire bytes with those of any copy.
-    /// A datagram that the kernel rejects, such as an MTU probe, counts as lost.
-    pub fn send_transmit(&mut self, transmit: quinn_proto::Transmit, buffer: &[u8]) -> usize {
-        let quinn_proto::Transmit { destination, ecn, size, segment_size, src_ip } = transmit;
-        let (ecn, contents) = (ecn.and_then(|ecn| EcnCodepoint::from_bits(ecn as u8)), &buffer[..size]);
-        let datagrams = Transmit { destination, ecn, contents, segment_size, src_ip };
-        if self.is_silenced(&datagrams) {
+    /// Queues the start of `buffer` that `transmit` describes, and returns its wire bytes with those of any copy.
+    pub fn queue_transmit(&mut self, transmit: &quinn_proto::Transmit, buffer: &[u8]) -> usize {
+        let datagrams = convert_transmit(transmit, buffer);
+        if self.is_silenced(&datagrams) || self.is_blocked {
             return 0;
         }
-        let wire_bytes = count_wire_bytes(&datagrams);
-        match self.state.try_send((&self.socket).into(), &datagrams) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                self.refused.get_or_insert_with(|| (transmit, contents.into()));
-            }
-            Err(error) => tracing::debug!(%error, %destination, "cannot send a datagram"),
-            Ok(()) if self.needs_duplicate(&datagrams) => {
-                // A copy that cannot be sent counts as lost.
-                let _ = self.state.try_send((&self.socket).into(), &datagrams);
-                return 2 * wire_bytes;
-            }
-            Ok(()) => {}
+        let copy_count = 1 + usize::from(self.needs_duplicate(&datagrams));
+        for _ in 0..copy_count {
+            self.queued.push_back(quinn_proto::Transmit { ..*transmit });
+            self.queued_contents.extend_from_slice(datagrams.contents);
         }
-        wire_bytes
+        if self.queued_contents.len() >= MAX_QUEUED_BYTES {
+            self.flush_transmits();
+        }
+        copy_count * count_wire_bytes(&datagrams)
+    }
+
+    /// Sends what is queued, until the kernel's buffer is full. A datagram that the kernel rejects, such as an MTU probe,
+    /// counts as lost.
+    pub fn flush_transmits(&mut self) {
+        let mut sent_bytes = 0;
+        while let Some(transmit) = self.queued.front() {
+            let datagrams = convert_transmit(transmit, &self.queued_contents[sent_bytes..]);
+            match self.state.try_send((&self.socket).into(), &datagrams) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                Err(error) => tracing::debug!(%error, destination = %transmit.destination, "cannot send a datagram"),
+                Ok(()) => {}
+            }
+            sent_bytes += transmit.size;
+            self.queued.pop_front();
+        }
+        self.queued_contents.drain(..sent_bytes);
+        self.is_blocked = !self.queued.is_empty();
     }
 
     /// Sends each flight of the next handshake with `destination` twice. Nothing else can arrive before them, and quinn
@@ -225,6 +236,12 @@ impl LinkSocket {
         let _ = self.state.try_send((&self.socket).into(), &transmit);
         count_wire_bytes(&transmit)
     }
+}
+
+fn convert_transmit<'a>(transmit: &quinn_proto::Transmit, buffer: &'a [u8]) -> Transmit<'a> {
+    let quinn_proto::Transmit { destination, ecn, size, segment_size, src_ip } = *transmit;
+    let ecn = ecn.and_then(|ecn| EcnCodepoint::from_bits(ecn as u8));
+    Transmit { destination, ecn, contents: &buffer[..size], segment_size, src_ip }
 }
 
 /// Returns the size of the IP and UDP headers of one packet.

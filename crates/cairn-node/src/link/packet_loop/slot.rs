@@ -186,7 +186,7 @@ impl Slot {
             let segment_count = packet_count.min(socket.get_max_segment_count()).min(MAX_SEGMENT_COUNT);
             visit.buffer.clear();
             let Some(transmit) = quic.poll_transmit(visit.now, segment_count, visit.buffer) else { break false };
-            sent_bytes += visit.sockets.send_transmit(transmit, visit.buffer);
+            sent_bytes += visit.sockets.queue_transmit(transmit, visit.buffer);
         };
         beam.iter_mut().for_each(|beam| beam.record_send(sent_bytes));
         if let Some(hold) = self.ack_hold.as_mut().filter(|_| sent_bytes > 0) {

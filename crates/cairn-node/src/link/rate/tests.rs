@@ -46,6 +46,7 @@ impl Model {
             initial_rate: PUBLISHED_RATE,
             min_rate: 125.0,
             max_rate,
+            max_peak_rate: max_rate,
             random_loss: 0.0,
             min_round_duration: Duration::from_millis(250),
         };
@@ -194,4 +195,16 @@ fn deferred_measurement_still_finds_a_slow_link() {
     model.estimator.defer_measurement();
     model.measure_load(Conditions { capacity_factor: 0.1, ..CLEAN }, 2);
     assert!(model.estimator.get_rate() < 0.2 * PUBLISHED_RATE, "rate {}", model.estimator.get_rate());
+}
+
+#[test]
+fn only_a_link_that_has_carried_its_published_rate_tries_the_peak_rate() {
+    for (capacity_factor, expected_factors) in [(0.1, 0.05..0.2), (4.0, 3.9..4.1)] {
+        let mut model = Model::new(PUBLISHED_RATE, 1);
+        model.estimator.limits.max_peak_rate = 4.0 * PUBLISHED_RATE;
+        assert_eq!(model.estimator.get_rate(), PUBLISHED_RATE);
+        model.measure_load(Conditions { capacity_factor, ..CLEAN }, 10);
+        let factor = model.estimator.get_rate() / PUBLISHED_RATE;
+        assert!(expected_factors.contains(&factor), "factor {factor} at capacity_factor {capacity_factor}");
+    }
 }
