@@ -231,7 +231,8 @@ impl Relay {
         }
         for (peer, _) in self.links.iter().filter(|(_, state)| state.is_relaying && !state.has_slow_link) {
             let Some(link) = links.get_mut(*peer) else { continue };
-            let needed = ledger.filter_unreplicated(&link.queue().collect_aliases());
+            let needed =
+                ledger.filter_unreplicated(&link.queue().collect_aliases_except(Some(TransferClass::Delivery)));
             link.scheduler_mut().withdraw(context.now, |transfer| {
                 transfer.priority.class == TransferClass::Replication && !needed.contains(transfer.item.alias)
             });
