@@ -18,7 +18,7 @@ overdue observation when scaled, and up to 12,000 at full size. So in a workload
 | A lower bound of the deadline from a table of arrivals that ignores volume | 33 |
 | **The table omits air time that custody fills, and a second bound searches once per step** | **1.7** |
 
-The two changes of the last row were not measured apart. With the first table, 648 observations still took the exact search, and nine tenths of the time.
+At full size, the whole check of seed 61 now takes 27 CPU seconds. The two changes of the last row were not measured apart. With the first table, 648 observations still took the exact search, and nine tenths of the time.
 `residual/bound.rs` has the argument. A second model checked it against `extend_for_faults`. A bound can only clear a deadline; all others take the unchanged search.
 
 ## That no verdict changed
