@@ -91,6 +91,9 @@ impl BeamScheduler {
             bids.pop().filter(|bid| bid.is_first_payload || started_bytes < compute_credit_bytes(backlog, bid.priority))
         {
             let peer = bid.peer.0;
+            if !bid.is_first_payload && self.joint_ranking.withholds_transfer(peer, bid.priority) {
+                continue;
+            }
             // The head of the queue may no longer be needed or fit in the pass, or may have left in a multicast.
             let is_current =
                 links[peer].scheduler_mut().prune_grants(now, bid.unsent_bytes, &is_needed) == Some(bid.priority);

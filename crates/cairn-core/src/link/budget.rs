@@ -48,6 +48,8 @@ const MAX_TERRESTRIAL_TRANSFER_MS: f64 = 30_000.0;
 
 /// A link that takes multicasts leaves the rest of its contact's volume to messages and unforeseen repairs.
 const MULTICAST_VOLUME_SHARE: f64 = 0.9;
+/// See [`LinkBudget::compute_spendable_bytes`].
+const ARRIVAL_TIME_SHARE: f64 = 0.3;
 /// Repairs for other receivers seldom make a multicast longer than this many times its size.
 const MAX_REDUNDANCY_FACTOR: u64 = 3;
 
@@ -233,14 +235,18 @@ impl LinkBudget {
         (MULTICAST_VOLUME_SHARE * self.get_rate() * until.saturating_sub(self.created_at) as f64) as u64
     }
 
-    /// Returns whether the link may take a multicast, which is faster than its own rate. That rate bounds what it takes over
-    /// the whole contact, and half of the remaining time stays free for payloads that have yet to arrive. A half-duplex robot
-    /// hears nothing while it sends, and the volume of a link outside the plan is unknown.
-    pub fn can_exceed_rate(&self, now: Timestamp) -> bool {
-        let lead_ms = self.end_at.map_or(0, |end_at| end_at.saturating_sub(now).min(MAX_PLANNING_MS) / 2);
-        !self.is_half_duplex
-            && self.throughput_meter.is_none()
-            && self.beam_bytes < self.compute_multicast_volume(now.saturating_add(lead_ms))
+    /// Returns whether the link may take a multicast, which is faster than its own rate. A half-duplex robot hears nothing
+    /// while it sends, and the volume of a link outside the plan is unknown.
+    pub fn can_exceed_rate(&self) -> bool {
+        !self.is_half_duplex && self.throughput_meter.is_none()
+    }
+
+    /// Returns what a link that has taken multicasts may spend on its present deliveries. Its rate bounds what it takes over the
+    /// whole contact, and a part of the remaining time stays free for payloads that have yet to arrive.
+    pub fn compute_spendable_bytes(&self, now: Timestamp) -> Option<u64> {
+        let remaining_ms = self.end_at.map_or(0, |end_at| end_at.saturating_sub(now).min(MAX_PLANNING_MS));
+        let until = now.saturating_add((remaining_ms as f64 * (1.0 - ARRIVAL_TIME_SHARE)) as i64);
+        (self.multicast_bytes > 0).then(|| self.compute_multicast_volume(until).saturating_sub(self.beam_bytes))
     }
 
     /// Returns whether the rest of the contact has the time and the volume for a multicast of `size_bytes` and its repairs.

@@ -3,9 +3,13 @@
 //! Each robot's link keeps its own plan, offers and grants. The queues of the group's members are ordered by *joint*
 //! scores, to which every member that has a payload queued adds its own. So the best payload of the beam is near the head of
 //! each of those queues, and has been granted by all of them when its turn comes. journal/multicast.md has the measurements.
+//!
+//! Under a wide beam, a robot's contact can take less than the beam sends of its plan. It then takes part only in the payloads
+//! with the highest scores of its own, or popular ones would use up its volume.
 
 use cairn_model::Timestamp;
-use cairn_model::fleet::NodeId;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::transfer::{Deadline, Priority, TransferClass};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -25,8 +29,8 @@ const SCORE_TOLERANCE: f32 = 1.1;
 const REDUNDANCY_FACTORS: [f32; 8] = [1.0, 1.12, 1.25, 1.4, 1.65, 2.0, 2.5, 3.3];
 /// The remaining time of a link without a planned end, and the most that counts of any other.
 const MAX_REMAINING_MS: i64 = 300_000;
-/// The present deliveries are expected to get this share of that time, and repairs and later deliveries the rest.
-const PRICE_HORIZON_SHARE: f64 = 0.5;
+/// The score of a delivery for which its robot's contact has no volume at present. It does not leave.
+const WITHHELD_SCORE: f32 = 0.0;
 
 /// A robot that has granted a delivery.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -105,8 +109,36 @@ struct Audience {
     peers: SmallVec<[NodeId; 8]>,
 }
 
+/// A member that can take multicasts at present.
+struct Member<'a> {
+    link: &'a Link,
+    reception_share: f32,
+    /// Its deliveries of a lower own score are withheld.
+    min_score: f32,
+}
+
+fn is_withheld(own: Priority, min_score: f32) -> bool {
+    own.score < min_score && own.deadline == Deadline::None
+}
+
+/// Returns the score at which the best of `entries`, each a score and a size, exceed `volume_bytes`, or zero if all of them fit.
+fn find_marginal_score(mut entries: Vec<(f32, u32)>, volume_bytes: u64) -> f32 {
+    if entries.iter().map(|(_, size_bytes)| u64::from(*size_bytes)).sum::<u64>() <= volume_bytes {
+        return 0.0;
+    }
+    entries.sort_unstable_by(|left, right| right.0.total_cmp(&left.0));
+    let mut total_bytes = 0;
+    let exceeding = entries.into_iter().find(|(_, size_bytes)| {
+        total_bytes += u64::from(*size_bytes);
+        total_bytes > volume_bytes
+    });
+    exceeding.map_or(0.0, |(score, _)| score)
+}
+
 #[derive(Default)]
 pub struct JointRanking {
+    /// See [`Member::min_score`]. It has the links whose deliveries have joint scores.
+    min_scores: FxHashMap<NodeId, f32>,
     audiences: FxHashMap<DeliveryKey, Audience>,
     /// The score of the last byte that the beam is expected to send to the present members.
     price: f32,
@@ -114,11 +146,11 @@ pub struct JointRanking {
 }
 
 /// Returns the reception share of the robot of `link`, if it can take a multicast now.
-pub fn find_reception_share(backlog: &BeamBacklog, link: &Link, now: Timestamp) -> Option<f32> {
+pub fn find_reception_share(backlog: &BeamBacklog, link: &Link) -> Option<f32> {
     let members = backlog.group?.members;
     let member = members[members.binary_search_by_key(&link.peer(), |member| member.peer).ok()?];
     let is_stalled = backlog.find_link(link.peer()).is_some_and(|link| link.rate == 0.0);
-    (!is_stalled && link.budget().can_exceed_rate(now)).then_some(member.reception_share)
+    (!is_stalled && link.budget().can_exceed_rate()).then_some(member.reception_share)
 }
 
 impl JointRanking {
@@ -127,7 +159,13 @@ impl JointRanking {
     }
 
     pub fn clear_audiences(&mut self) {
-        self.audiences = FxHashMap::default();
+        (self.audiences, self.min_scores) = Default::default();
+    }
+
+    /// Returns whether a transfer of `priority` to `peer` must wait for a later ranking.
+    pub fn withholds_transfer(&self, peer: NodeId, priority: Priority) -> bool {
+        priority == Priority::new(TransferClass::Delivery, WITHHELD_SCORE)
+            && self.min_scores.get(&peer).is_some_and(|min_score| *min_score > 0.0)
     }
 
     /// Gives the deliveries of all members their joint scores, if that is due.
@@ -146,43 +184,62 @@ impl JointRanking {
         {
             return;
         }
+        let to_member = |member: &GroupMember| {
+            let link = links.get(member.peer)?;
+            Some(Member { link, reception_share: find_reception_share(backlog, link)?, min_score: 0.0 })
+        };
+        let mut members = Vec::from_iter(group.members.iter().filter_map(to_member));
+        self.collect_audiences(&members);
+        let get_remaining_ms =
+            |member: &Member| member.link.budget().end_at().map_or(MAX_REMAINING_MS, |end_at| end_at - now);
+        let remaining_ms: i64 = members.iter().map(|member| get_remaining_ms(member).clamp(0, MAX_REMAINING_MS)).sum();
+        let joint_scores = self.audiences.iter().map(|(key, audience)| (audience.joint.to_score(), key.get_bytes()));
+        let volume_bytes = backlog.rate * remaining_ms as f64 / members.len().max(1) as f64;
+        self.price = find_marginal_score(joint_scores.collect(), volume_bytes as u64);
+        members.iter_mut().for_each(|member| member.min_score = self.compute_min_score(member.link, now));
+        if members.iter().any(|member| member.min_score > 0.0) {
+            self.collect_audiences(&members);
+        }
+        self.min_scores = members.iter().map(|member| (member.link.peer(), member.min_score)).collect();
+
+        for link in links.select_mut(|_, role| role == Role::Robot) {
+            let min_score = self.min_scores.get(&link.peer()).copied();
+            if min_score.is_none() && !link.budget().takes_multicast() && !link.scheduler().has_unranked() {
+                continue;
+            }
+            link.scheduler_mut().set_joint_scores(now, min_score.map_or(0.0, |_| backlog.rate), |key, own, score| {
+                let new_score = match min_score {
+                    Some(min_score) if is_withheld(own, min_score) => WITHHELD_SCORE,
+                    Some(_) => self.audiences.get(&key).map_or(own.score, |audience| audience.joint.to_score()),
+                    None => own.score,
+                };
+                (is_overrated(score, new_score) || is_overrated(new_score, score)).then_some(new_score)
+            });
+        }
+    }
+
+    fn collect_audiences(&mut self, members: &[Member]) {
         self.audiences = FxHashMap::with_capacity_and_hasher(self.audiences.len(), Default::default());
-        let (mut remaining_ms, mut member_count) = (0, 0);
-        for link in group.members.iter().filter_map(|member| links.get(member.peer)) {
-            let Some(reception_share) = find_reception_share(backlog, link, now) else { continue };
-            remaining_ms +=
-                link.budget().end_at().map_or(MAX_REMAINING_MS, |end_at| end_at - now).clamp(0, MAX_REMAINING_MS);
-            member_count += 1;
-            for (key, score) in link.queue().iter_deliveries() {
+        for &Member { link, reception_share, min_score } in members {
+            for (key, own) in link.queue().iter_deliveries().filter(|(_, own)| !is_withheld(*own, min_score)) {
                 let audience = self.audiences.entry(key).or_default();
-                audience.joint.add_receiver(score, reception_share);
+                audience.joint.add_receiver(own.score, reception_share);
                 audience.peers.push(link.peer());
             }
         }
-        for member in group.members {
-            let Some(link) = links.get_mut(member.peer) else { continue };
-            let is_counted = find_reception_share(backlog, link, now).is_some();
-            link.scheduler_mut().set_joint_scores(now, backlog.rate, |key, own_score, score| {
-                let audience = self.audiences.get(&key).filter(|_| is_counted);
-                let joint_score = audience.map_or(own_score, |audience| audience.joint.to_score());
-                (is_overrated(score, joint_score) || is_overrated(joint_score, score)).then_some(joint_score)
-            });
-        }
-        self.price = self
-            .compute_price(backlog.rate * remaining_ms as f64 / f64::from(member_count.max(1)) * PRICE_HORIZON_SHARE);
     }
 
-    /// Returns the score at which the best deliveries exceed `volume_bytes`, or zero if all of them fit.
-    fn compute_price(&self, volume_bytes: f64) -> f32 {
-        let to_entry = |(key, audience): (&DeliveryKey, &Audience)| (audience.joint.to_score(), key.get_bytes());
-        let mut entries = Vec::from_iter(self.audiences.iter().map(to_entry));
-        entries.sort_unstable_by(|left, right| right.0.total_cmp(&left.0));
-        let mut total_bytes = 0.0;
-        let exceeding = entries.into_iter().find(|(_, size_bytes)| {
-            total_bytes += f64::from(*size_bytes);
-            total_bytes > volume_bytes
-        });
-        exceeding.map_or(0.0, |(score, _)| score)
+    /// Returns the lowest own score for which the contact of `link` has volume, among what the beam is expected to send.
+    fn compute_min_score(&self, link: &Link, now: Timestamp) -> f32 {
+        let is_expected = |key: &DeliveryKey| self.audiences[key].joint.to_score() >= self.price;
+        match link.budget().compute_spendable_bytes(now) {
+            None => 0.0,
+            Some(0) => f32::INFINITY,
+            Some(spendable_bytes) => {
+                let expected = link.queue().iter_deliveries().filter(|(key, _)| is_expected(key));
+                find_marginal_score(expected.map(|(key, own)| (own.score, key.get_bytes())).collect(), spendable_bytes)
+            }
+        }
     }
 
     /// Returns whether a member is about to answer its offer of `key`.
@@ -202,7 +259,7 @@ impl JointRanking {
     ) -> Vec<Receiver> {
         let to_receiver = |peer: NodeId| {
             let link = links.get(peer).filter(|link| link.scheduler().has_sent_payload())?;
-            let reception_share = find_reception_share(backlog, link, now)?;
+            let reception_share = find_reception_share(backlog, link)?;
             let score = link.queue().find_granted_score(key)?;
             let fits = link.budget().fits_multicast(now, key.get_bytes());
             fits.then_some(Receiver { peer, score, reception_share })

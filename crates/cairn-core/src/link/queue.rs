@@ -75,6 +75,10 @@ impl Ranked {
         Self { own_score: transfer.priority.score, transfer, is_stale: false }
     }
 
+    fn get_own_priority(&self) -> Priority {
+        Priority { score: self.own_score, ..self.transfer.priority }
+    }
+
     fn with_score(&self, score: f32, now: Timestamp) -> Self {
         let priority = Priority { score, ..self.transfer.priority };
         Self { transfer: Transfer { priority, ranked_at: now, ..self.transfer.clone() }, ..*self }
@@ -331,18 +335,23 @@ impl SendQueue {
         }
     }
 
-    /// Returns each delivery that is waiting, offered or granted, with its own score.
-    pub fn iter_deliveries(&self) -> impl Iterator<Item = (DeliveryKey, f32)> {
+    /// Returns each delivery that is waiting, offered or granted, with the priority that its producer gave it.
+    pub fn iter_deliveries(&self) -> impl Iterator<Item = (DeliveryKey, Priority)> {
         let queued = self.waiting.iter().chain(self.iter_outstanding());
-        queued.filter_map(|ranked| Some((DeliveryKey::new(&ranked.transfer)?, ranked.own_score)))
+        queued.filter_map(|ranked| Some((DeliveryKey::new(&ranked.transfer)?, ranked.get_own_priority())))
     }
 
-    /// Gives each waiting or granted delivery the result of `compute_score(key, own_score, score)`, if there is one.
-    pub fn set_joint_scores(&mut self, now: Timestamp, compute_score: impl Fn(DeliveryKey, f32, f32) -> Option<f32>) {
+    /// Gives each waiting or granted delivery the result of `compute_score(key, own_priority, score)`, if there is one.
+    pub fn set_joint_scores(
+        &mut self,
+        now: Timestamp,
+        compute_score: impl Fn(DeliveryKey, Priority, f32) -> Option<f32>,
+    ) {
         let mut changed = Vec::new();
         let is_unchanged = |ranked: &Ranked, changed: &mut Vec<Ranked>| {
             let key = DeliveryKey::new(&ranked.transfer);
-            let score = key.and_then(|key| compute_score(key, ranked.own_score, ranked.transfer.priority.score));
+            let score =
+                key.and_then(|key| compute_score(key, ranked.get_own_priority(), ranked.transfer.priority.score));
             changed.extend(score.map(|score| ranked.with_score(score, now)));
             score.is_none()
         };

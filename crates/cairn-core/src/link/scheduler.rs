@@ -433,7 +433,7 @@ impl LinkScheduler {
         &mut self,
         now: Timestamp,
         beam_rate: f64,
-        compute_score: impl Fn(DeliveryKey, f32, f32) -> Option<f32>,
+        compute_score: impl Fn(DeliveryKey, Priority, f32) -> Option<f32>,
     ) {
         self.has_unranked = false;
         self.budget.set_multicast_rate(beam_rate);

@@ -19,6 +19,14 @@ fn slow_down(scenario: Scenario, rover_index: usize, rate_factor: f64) -> Scenar
     )
 }
 
+/// Gives the western 30 payloads to area 0, and the others to area 1.
+fn split_area(scenario: &mut Scenario) {
+    let create_area = |(name, west, east): (&str, f64, f64)| {
+        Area::new(name.into(), Rect::new((west, 70.0), (east, 70.05)).to_polygon().into(), RESOLUTION)
+    };
+    scenario.areas = [("west", 20.0, 20.066), ("east", 20.066, 20.14)].map(create_area).into();
+}
+
 fn count_multicasts(simulation: &Simulation, rover_index: usize) -> usize {
     let arrivals = list_arrivals(simulation, DOWNLOAD + rover_index, SATELLITE);
     arrivals.iter().filter(|arrival| arrival.transmission.is_some()).count()
@@ -37,10 +45,7 @@ fn payload_that_twenty_rovers_need_is_sent_once_except_under_a_baseline() {
 #[test]
 fn six_unlikely_entries_together_outrank_one_likely_entry() {
     let mut scenario = build_crowd(&[0.9, 0.3, 0.3, 0.3, 0.3, 0.3, 0.3], 500_000, create_multicast_beam(1_000_000));
-    let create_area = |(name, west, east): (&str, f64, f64)| {
-        Area::new(name.into(), Rect::new((west, 70.0), (east, 70.05)).to_polygon().into(), RESOLUTION)
-    };
-    scenario.areas = [("west", 20.0, 20.066), ("east", 20.066, 20.14)].map(create_area).into();
+    split_area(&mut scenario);
     scenario.visits[0].area = 1;
     let links = list_downlinks(&simulate_valid(&scenario), 7);
     assert_within(links[0].new_payload_bytes as f64, 1.0..1_100_000.0);
@@ -108,4 +113,17 @@ fn half_duplex_rover_is_served_by_unicast() {
     let simulation = simulate_valid(&scenario);
     assert_eq!(count_multicasts(&simulation, 0), 0);
     assert!(count_multicasts(&simulation, 1) > 20 && list_downlinks(&simulation, 1)[0].new_payload_bytes > 10_000_000);
+}
+
+#[test]
+fn popular_payloads_do_not_take_the_volume_that_a_rover_needs_for_its_own() {
+    // The pass carries about 22 of these payloads.
+    let mut scenario = build_crowd(&[0.1, 0.9, 0.9, 0.9], 1_000_000, create_multicast_beam(20_000_000));
+    split_area(&mut scenario);
+    let visit = scenario.visits[0];
+    let notice = visit.notice.map(|notice| Notice { probability: Some(0.9), ..notice });
+    scenario.visits.push(Visit { area: 1, notice, entry_s: None, ..visit });
+    let arrivals = list_arrivals(&simulate_valid(&scenario), DOWNLOAD, SATELLITE);
+    let eastern = arrivals.iter().filter(|arrival| arrival.observation % 10 >= 5);
+    assert_within(eastern.map(|arrival| arrival.range.len() as f64).sum(), 15e6..25e6);
 }
