@@ -29,8 +29,9 @@ pub struct Tuning {
     /// backlogged uplink. It is off because neither satellite can then deliver that item, and its ranges may reach
     /// different stations. Turn it on for saturated uplinks and connected stations: see journal/transport.md.
     pub use_tail_ranges: bool,
-    /// Whether the losses of a multicast are repaired by further symbols of an erasure code, before any unicast. Repair by
-    /// unicast alone needs no decoder, and delivers less wherever several robots hear poorly: see journal/multicast.md.
+    /// Whether the losses of a multicast are repaired by further symbols of an erasure code, before any unicast. That halves
+    /// the bytes where most receivers hear poorly. It is off because those symbols use up every receiver's contact, which
+    /// costs 0.005 of recall on a wide beam. Turn it on for a thin beam that all robots hear poorly: see journal/multicast.md.
     pub use_coded_repair: bool,
 
     /// The least time between two plans of a station's link to a satellite that is passing robots.
@@ -70,7 +71,7 @@ impl Default for Tuning {
             download_allowance_share: 0.11,
             neighbor_allowance_share: 0.02,
             use_tail_ranges: false,
-            use_coded_repair: true,
+            use_coded_repair: false,
             staging_replan_s: 45,
             redundant_demand: 0.005,
             ground_demand: 0.005,

@@ -27,6 +27,14 @@ fn split_area(scenario: &mut Scenario) {
     scenario.areas = [("west", 20.0, 20.066), ("east", 20.066, 20.14)].map(create_area).into();
 }
 
+fn simulate_with_repair(scenario: &Scenario, use_coded_repair: bool) -> Simulation {
+    let tuning = Tuning { use_coded_repair, ..Tuning::default() };
+    let options = SimulationOptions { tuning, is_traced: true, ..Default::default() };
+    let simulation = simulate_scenario(scenario, &options).unwrap();
+    assert!(simulation.report.is_valid(), "{}", simulation.report);
+    simulation
+}
+
 fn count_multicasts(simulation: &Simulation, rover_index: usize) -> usize {
     let arrivals = list_arrivals(simulation, DOWNLOAD + rover_index, SATELLITE);
     arrivals.iter().filter(|arrival| arrival.transmission.is_some()).count()
@@ -35,9 +43,12 @@ fn count_multicasts(simulation: &Simulation, rover_index: usize) -> usize {
 #[test]
 fn payload_that_twenty_rovers_need_is_sent_once_except_under_a_baseline() {
     let scenario = build_crowd(&[0.9; 20], 500_000, create_multicast_beam(1_500_000));
-    let simulation = simulate_valid(&scenario);
-    assert_within(compute_payload_share(&scenario, &simulation, 20), 15.5..19.2);
-    assert!(list_downlinks(&simulation, 20).iter().all(|link| link.duplicate_payload_bytes == 0));
+    // At 0.5% loss, twenty unicast repairs add a tenth.
+    for (use_coded_repair, repair_factor) in [(true, 1.0), (false, 1.1)] {
+        let simulation = simulate_with_repair(&scenario, use_coded_repair);
+        assert_within(repair_factor * compute_payload_share(&scenario, &simulation, 20), 15.5..19.2);
+        assert!(list_downlinks(&simulation, 20).iter().all(|link| link.duplicate_payload_bytes == 0));
+    }
     let options = SimulationOptions { policy: Policy::Prefetch, ..Default::default() };
     assert_within(compute_payload_share(&scenario, &simulate_scenario(&scenario, &options).unwrap(), 20), 0.8..0.96);
 }
@@ -56,13 +67,8 @@ fn six_unlikely_entries_together_outrank_one_likely_entry() {
 fn coded_repair_serves_lossy_receivers_with_fewer_bytes_than_unicast() {
     let scenario = build_crowd(&[0.9; 12], 500_000, create_multicast_beam(1_500_000));
     let scenario = (0..8).fold(scenario, |scenario, index| slow_down(scenario, index, 0.7));
-    let [coded_share, unicast_share] = [true, false].map(|use_coded_repair| {
-        let options =
-            SimulationOptions { tuning: Tuning { use_coded_repair, ..Tuning::default() }, ..Default::default() };
-        let simulation = simulate_scenario(&scenario, &options).unwrap();
-        assert!(simulation.report.is_valid(), "{}", simulation.report);
-        compute_payload_share(&scenario, &simulation, 12)
-    });
+    let [coded_share, unicast_share] =
+        [true, false].map(|is_coded| compute_payload_share(&scenario, &simulate_with_repair(&scenario, is_coded), 12));
     // Without any overhead, one transmission for all takes 1 / 0.7 of its size, or 1 + 8 * 0.3 with unicast repairs.
     assert_within(coded_share, 6.5..12.0 * 0.7);
     assert_within(unicast_share, 2.8..4.0);
