@@ -25,7 +25,6 @@ use crate::link::candidate::TransferCandidate;
 use crate::link::connection::{LONG_LINK_PERIOD_MS, Link};
 use crate::planner::demand::RobotDemand;
 use crate::planner::index::{TileIndex, iter_touched_tiles};
-use crate::planner::score::compute_unmapped_factor;
 use crate::timer::has_elapsed;
 
 /// While a link has something to send, arrivals are ranked together this often.
@@ -168,7 +167,7 @@ impl LinkDemand {
         let elapsed_s = (context.now - self.received_at).clamp(0, LONG_LINK_PERIOD_MS) as f32 / 1000.0;
         let mut plan = view.rank_by_forecast(&self.demand, elapsed_s);
         view.append_unplanned(&mut plan, &view.rank_redundant(&self.demand));
-        view.merge_scans(&mut plan, &self.demand, elapsed_s, compute_unmapped_factor(&context.fleet().model));
+        view.merge_scans(&mut plan, &self.demand, Some(elapsed_s));
         if plan.is_empty() && !link.scheduler().has_sent_payload() && queued.is_empty() {
             plan.extend(view.find_best_declared(&self.demand, elapsed_s));
         }

@@ -130,19 +130,14 @@ impl DeliveryView<'_> {
     }
 
     /// Adds to `plan` the scans that add ground to the areas that `demand` requests. One that it has keeps the higher score.
-    /// See [`ScanRanking::unmapped_factor`].
-    pub fn merge_scans(
-        &self,
-        plan: &mut Vec<TransferCandidate>,
-        demand: &DecodedDemand,
-        elapsed_s: f32,
-        unmapped_factor: f32,
-    ) {
+    ///
+    /// `elapsed_s` is the age of the forecast, in the robot's own pass. A neighbour passes `None`, so that its scans compete
+    /// with its other copies only by the cells that they add.
+    pub fn merge_scans(&self, plan: &mut Vec<TransferCandidate>, demand: &DecodedDemand, elapsed_s: Option<f32>) {
         let Context { config, now, .. } = self.context;
         let ranking = ScanRanking {
             arrivals: self.arrivals,
-            forecast: Some((&demand.forecast, elapsed_s)),
-            unmapped_factor,
+            forecast: elapsed_s.map(|elapsed_s| (&demand.forecast, elapsed_s)),
             ..ScanRanking::new(config, self.index, demand.encoded.min_score, *now)
         };
         let ranked = ranking.rank_scans(&demand.request, self.is_held);

@@ -6,7 +6,8 @@
 //! | With visible ground | Its value on that ground, at a fixed weight: the sender cannot tell what the robot has there |
 //! | That also improves a cell of the robot's forecast | That improvement on that ground, at the cell's weight |
 //!
-//! In the robot's own pass, a compact scan of a cell that it has no scan of then goes earlier, by [`ScanRanking::unmapped_factor`].
+//! The last row needs the forecast, so it holds only in the robot's own pass. There, a compact scan of a cell that the robot has
+//! no scan of also goes earlier, by [`compute_unmapped_factor`]. That factor does not count towards the robot's price.
 
 use std::cmp::Reverse;
 
@@ -22,7 +23,7 @@ use crate::planner::demand::RobotDemand;
 use crate::planner::index::{Candidate, TileIndex};
 use crate::planner::level::{LevelScale, get_level_values};
 use crate::planner::need::TileNeed;
-use crate::planner::score::to_score;
+use crate::planner::score::{compute_unmapped_factor, to_score};
 
 /// The least ground that a visible scan counts for, in cells.
 const MIN_AREA_CELLS: f32 = 1.0 / 64.0;
@@ -43,8 +44,6 @@ pub struct ScanRanking<'a, 'b> {
     pub ground_weight: f32,
     /// The requester's forecast, and the seconds since it was written.
     pub forecast: Option<(&'b RobotDemand, f32)>,
-    /// Multiplies the gain of a compact scan in a requested cell that `forecast` has no scan of, except for `min_score`.
-    pub unmapped_factor: f32,
     /// Only higher scores are returned.
     pub min_score: f32,
 }
@@ -78,7 +77,7 @@ struct ScanGains<'a> {
     candidate: &'a Candidate,
     min_gain: f32,
     ground_gain: f32,
-    /// `ground_gain`, with [`ScanRanking::unmapped_factor`] if that applies.
+    /// `ground_gain`, with [`compute_unmapped_factor`] if that applies.
     ordering_gain: f32,
 }
 
@@ -117,7 +116,6 @@ impl<'a, 'b> ScanRanking<'a, 'b> {
             arrivals: None,
             ground_weight: config.tuning.ground_demand,
             forecast: None,
-            unmapped_factor: 1.0,
             min_score,
         }
     }
@@ -131,7 +129,7 @@ impl<'a, 'b> ScanRanking<'a, 'b> {
         let Self { config, index, min_score, .. } = *self;
         let (kinds, scan_kinds) = (&config.fleet.model.kinds, get_scan_kinds(&config.fleet.model));
         let mut need = TileNeed::new(LevelScale::new(&config.fleet, self.now), kinds.len());
-        let mut gains = Vec::new();
+        let (mut gains, unmapped_factor) = (Vec::new(), compute_unmapped_factor(&config.fleet.model));
         for (&tile, entries) in &request.tiles {
             let arrivals = self
                 .arrivals
@@ -170,7 +168,7 @@ impl<'a, 'b> ScanRanking<'a, 'b> {
                     let is_unmapped =
                         |offset: u16| need.weights[usize::from(offset)] > 0.0 && levels[usize::from(offset)] == 0;
                     let factor = if cells.iter().any(is_unmapped) && is_compact(&candidate.item) {
-                        self.unmapped_factor
+                        unmapped_factor
                     } else {
                         1.0
                     };

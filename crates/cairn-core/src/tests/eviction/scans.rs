@@ -24,7 +24,6 @@ use crate::planner::demand::{Target, build_forecast};
 use crate::planner::index::TileIndex;
 use crate::planner::neighbors::UnmetDemand;
 use crate::planner::requests::{RequestedPayloads, ScanRanking};
-use crate::planner::score::compute_unmapped_factor;
 use crate::planner::timing::EntryTiming;
 use crate::tests::planner::create_position;
 
@@ -105,7 +104,7 @@ fn plan_deliveries(config: &NodeConfig, items: &[Arc<Item>], demand: &DecodedDem
     let (context, index) = (&Context::new(config.clone(), START), &TileIndex::from_items(items, &config.fleet));
     let view = DeliveryView { context, index, arrivals: None, is_held: &|_| false, pass_bytes: 1 << 40 };
     let mut plan = view.rank_by_forecast(demand, 0.0);
-    view.merge_scans(&mut plan, demand, 0.0, compute_unmapped_factor(&config.fleet.model));
+    view.merge_scans(&mut plan, demand, (config.id == SATELLITE).then_some(0.0));
     plan.sort_by(|left, right| right.priority.score.total_cmp(&left.priority.score));
     plan.into_iter().map(|candidate| candidate.item).collect()
 }
