@@ -246,10 +246,13 @@ fn full_robot_evicts_the_scans_of_other_ground_before_the_wide_scan_of_its_inten
     let region = create_area(5.0).search_region().clone();
     robot.pass_event(Event::IntentDeclared { request: 0, intent: Intent { region, ..create_intent("next") } });
     let distant = (100..160).map(|sequence| create_disc(sequence, [f64::from(sequence) * 500.0, 0.0], 150.0, 0));
-    for item in create_blocked_scans().into_iter().chain(distant) {
-        let entry = OfferEntry::new(item.alias, SIZE_BYTES, &(0..SIZE_BYTES), TransferClass::Delivery);
+    // The small scans add more per byte, so the wide one has no gain in any cell.
+    let mut scans = create_blocked_scans();
+    scans[2..].iter_mut().for_each(|scan| Arc::make_mut(scan).size_bytes = 1000);
+    for item in scans.into_iter().chain(distant) {
+        let entry = OfferEntry::new(item.alias, item.size_bytes, &(0..item.size_bytes), TransferClass::Delivery);
         if pass_offer(&mut robot, SATELLITE, entry).statuses().eq([OfferStatus::Granted]) {
-            let (range, class) = (0..SIZE_BYTES, StorageClass::Cache);
+            let (range, class) = (0..item.size_bytes, StorageClass::Cache);
             robot.pass_event(Event::Stored { item, range, is_complete: true, class, sender: Some(SATELLITE) });
         }
         robot.advance_clock(1000);
