@@ -76,6 +76,8 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [Predicting entries](demand-prediction.md), and [where recall still had headroom](recall-headroom.md)
 - [Prices for downloads and air time](download-prices.md)
 - [Robots as each other's cache](neighbor-copies.md)
+- [Delivering scans by their footprints, and listing the missing ones](scans-by-footprint.md)
+- [A route's map before the payloads of its hazards](map-before-hazard-payloads.md)
 - [Choosing the passes](plan-choice.md)
 - [Day plans, and whether to wait](day-plans.md)
 - [Unused download budget](budget-surplus.md)

@@ -40,4 +40,4 @@ A forecast has one level per cell, so of 40 adjacent strips of 30 m only the bes
 would fill idle links with thousands of true duplicates, and keep them all in the index. Finer cells would multiply every forecast by seven. A footprint of under
 1.5 cells is now a *patch*: a request by area selects it like a distinct observation, at an eighth of the score, unless a better patch has the same footprint to within 9 m.
 All 40 strips arrive on real processes. Recall changed by under 0.001 on `budget` and `large-hazards`. A wider scan that is beaten in all of its cells is
-still not sent, although its edge may add a sliver.
+still not sent, although its edge may add a sliver. [Delivery by footprints](scans-by-footprint.md) has since replaced patches.

@@ -96,5 +96,5 @@ The 160 tiles have 4.19 MB, which is **3.0%** of the clouds' 139.7 MB. `build_ma
 
 ## Open
 
-A robot that declares the valley got 12 of another robot's 15 overlapping tiles, although each has ground of its own, because delivery compares cells and not footprints.
+A robot that declares the valley got 12 of another robot's 15 overlapping tiles, although each has ground of its own, because delivery compared cells. [Footprints](scans-by-footprint.md) now decide, and [the pass](map-before-hazard-payloads.md) meets its target.
 No planner has loaded the files; the mode `raw` follows the source of Nav2's map server.
