@@ -1,0 +1,65 @@
+# One packet loop for all links
+
+## Problem
+
+A satellite with 180 robots took 1.3 cores and 160 MB, and a flight computer has about 0.8 cores. The roofline, from the costs of system calls, encryption, hashing and writing, is 0.12 cores.
+The target was 0.4 cores and 100 MB, and a goodput of 0.9 for 400 robots on one core. All figures are of real processes: `passes goodput --robots 180 --loss 0.005`, with the satellite on two cores.
+
+## Small changes first
+
+On quinn's own driver, in passes of 20 s, one run each. The machine had a load of 50 to 75, so differences under 0.1 are noise.
+
+| Change | Cores | Notes |
+| --- | --- | --- |
+| None | 0.84 | |
+| One thread for the socket and all links | 0.77 | |
+| That, and the runtime sleeps until a tick of 10 ms | 0.67 | Each access to the store then took a tick, and uploads fell from 0.84 to 0.67. |
+| A commit every 100 ms, alone | | The store's thread fell from 0.14 to 0.04 cores. |
+| All three | 0.68 | |
+
+The profile stayed flat, with a channel, a lock and a wake-up for each packet. And [the beam](beam-acknowledgements.md) needs control over when a connection transmits. So `link/packet_loop.rs` now drives `quinn-proto`.
+
+## The loop
+
+The tasks that read a stream stay. Each states how many bytes it needs, and the loop wakes it once for a chunk. In a crowd the socket leaves the runtime's poller, which would wake for each datagram even without a reader.
+The thread does not sleep outside the runtime, so results of the store and the state machine still arrive at once.
+
+An idle machine of 32 cores, release builds, passes of 40 s:
+
+| Code | Cores | MB | Runs |
+| --- | --- | --- | --- |
+| 0.4.0 | 1.29 to 1.41 | 158 to 163 | 3, alternating with the next row |
+| The loop with a tick of 10 ms, and a commit every 50 ms | 0.57 to 0.63 | 156 to 159 | 3 |
+
+The later changes, each as far as we could separate it:
+
+| Change | Its own effect |
+| --- | --- |
+| Store operations of slow links in batches | Context switches of the links' threads fell from 5,700 to 1,800 a second, and their time in the scheduler from 0.037 to 0.020 cores. |
+| The allocator returns freed pages at once | Anonymous memory fell from 155 to 113 MB on the loaded machine. |
+| Chunks are queued in pieces of 8 KB, and read 100 ms ahead instead of 200 | Computed: 170 to 100 KB per link. It did not show beside the last row. |
+| A tick of 30 ms and bursts of 60, against 10 and 37 | 0.54 against 0.66 cores, run side by side. We took 20 and 57, which a link's queue of 100 ms holds with a late timer. |
+| A tick of 40 ms against 20, with equal bursts | 0.82 against 0.83: nothing. |
+| A round's sends follow each other | Waking the receiver was 7% of the profile. Measured only with the larger bursts. |
+| Transparent huge pages | No less CPU time, and 22 MB more. Not kept. |
+| The allocator retains no full pages, and collects more often | Nothing. Not kept. |
+
+Wrong guesses: that a visit's cold state dominates, so that packets should wait 40 ms for their link's burst. The loop's thread took 0.32 cores with that and 0.33 without, because the waiting packets go cold instead.
+And that the allocator's statistics by size show the live memory: they count a block that another thread frees as live.
+
+## What is left
+
+On the loaded machine, the loop's thread takes 0.33 cores: quinn 0.10, the kernel 0.07, encryption 0.04, copies 0.03, our code 0.03, and the allocator and runtime 0.03. No function has over 6%.
+Reading, verifying and writing take 0.13, a fifth of it for the signatures of headers. Encryption costs 2.6 times its roofline, which was measured on hot caches, so that roofline is probably too low for the rest too.
+In a fresh virtual machine, the first touch of each page of the page cache added 0.12 cores.
+
+Of the memory, 25 MB are pages of the executable, 14 the idle node, about 20 the links' state in the state machine, 12 the incoming chunks and about 20 the outgoing ones. Most of the rest is the allocator's partly used pages.
+
+Not built: one loop per core, which a station would need beyond what one core carries; `sendmmsg`, which `quinn-udp` lacks; a QUIC implementation without an allocation and a B-tree entry per packet.
+
+## The queue of writes
+
+A finished transfer did not wait for its commit, so 16 fast links with payloads of 1 KB took a satellite to 619 MB. All links now share 2,048 entries, which last until the state machine has the result. A limit per link would grow with the crowd.
+A link waits for an entry as it does for a write: after 10 s it drops payloads, so that control messages keep flowing.
+
+Only transfers of links wait for a common commit, and only if the last was under 50 ms ago. Delaying every write would limit an import, which waits for each, to 20 a second.
