@@ -91,6 +91,8 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [Deleting the header and link code for releases before 0.4.0](links-before-0.4.0.md)
 - [One scheduler per link](link-scheduler.md)
 - [The start of a crowded pass](crowded-passes.md)
+- [One packet loop for all links](packet-loop.md)
+- [The daemon's beam, and the ACKs of uploads](beam-acknowledgements.md)
 - [Many robots on one radio channel](shared-radio.md)
 - [Saving for a robot whose satellite radio has failed](stranded-robots.md)
 - [Replication without terrestrial links](relay.md)
