@@ -9,11 +9,12 @@ use super::windows::{Window, WindowTable};
 
 /// A satellite sends in order of score, so a robot loses little recall until it gets less than this share of its contact's rate.
 /// Below that, each halving loses about as much as the one before.
-const SUFFICIENT_RATE_SHARE: f64 = 1.0 / 6.0;
+const SUFFICIENT_RATE_SHARE: f64 = 0.5;
 /// With multicast, `n` neighbours need as much of a beam as `n` to this power would without it.
 const MULTICAST_EXPONENT: f64 = 0.8;
-/// The groups' air time is this many times what keeps all beams in view busy, because their passes do not fit together exactly.
-const OVERBOOKING_FACTOR: f64 = 2.0;
+/// Passes do not fit together exactly, so this many times the groups that could keep all beams busy do so better. With multicast,
+/// the neighbours that this separates would lose as much.
+const UNICAST_OVERBOOKING_FACTOR: f64 = 2.0;
 /// Smaller groups separate too many neighbours.
 const MIN_GROUP_SIZE: f64 = 10.0;
 /// Per second. It is below the cost of unused air time, because a pass on a full beam still carries uploads.
@@ -27,8 +28,7 @@ const MIN_SAVING: f64 = 0.05;
 struct Capacity {
     /// The robots that the beam serves by unicast at [`SUFFICIENT_RATE_SHARE`].
     robot_count: f64,
-    /// 1, or [`MULTICAST_EXPONENT`].
-    exponent: f64,
+    is_multicast: bool,
 }
 
 pub(super) struct BeamModel {
@@ -52,8 +52,7 @@ impl BeamModel {
             let beam = problem.beams.get(satellite).filter(|_| !windows.is_empty())?;
             let rates_bps = windows.iter().map(|window| problem.get_rate_bps(window, *satellite));
             let sufficient_bps = SUFFICIENT_RATE_SHARE * rates_bps.sum::<f64>() / windows.len() as f64;
-            let exponent = if beam.is_multicast { MULTICAST_EXPONENT } else { 1.0 };
-            Some(Capacity { robot_count: beam.down_bps as f64 / sufficient_bps, exponent })
+            Some(Capacity { robot_count: beam.down_bps as f64 / sufficient_bps, is_multicast: beam.is_multicast })
         }));
         let visible_times_s = by_satellite.into_iter().map(measure_union_s).collect();
         capacities.iter().any(Option::is_some).then_some(Self { capacities, visible_times_s })
@@ -63,22 +62,23 @@ impl BeamModel {
     /// nor than what already keeps all beams busy.
     pub fn choose_group_size(&self, problem: &Problem<'_>, max_size: usize) -> usize {
         let visible_s: f64 = self.visible_times_s.iter().sum();
-        let served_sizes = self.capacities.iter().map(|capacity| {
-            capacity
-                .map_or(f64::MAX, |capacity| capacity.robot_count.powf(1.0 / capacity.exponent))
-                .min(max_size as f64)
-        });
-        let served_size = served_sizes.zip(&self.visible_times_s).map(|(size, time_s)| size * time_s / visible_s).sum();
         let robot_air_time_s = problem.limits.robot_duty_cycle * (problem.period_s.end - problem.period_s.start);
-        let filling_size = problem.robots.len() as f64 * robot_air_time_s / (OVERBOOKING_FACTOR * visible_s);
-        (filling_size.max(served_size).max(MIN_GROUP_SIZE).round() as usize).min(max_size)
+        let filling_size = problem.robots.len() as f64 * robot_air_time_s / visible_s;
+        let compute_size = |Capacity { robot_count, is_multicast }| match is_multicast {
+            true => robot_count.powf(1.0 / MULTICAST_EXPONENT).max(filling_size),
+            false => robot_count.max(filling_size / UNICAST_OVERBOOKING_FACTOR),
+        };
+        let sizes = self.capacities.iter().map(|capacity| capacity.map_or(f64::MAX, compute_size).min(max_size as f64));
+        let mean_size: f64 = sizes.zip(&self.visible_times_s).map(|(size, time_s)| size * time_s / visible_s).sum();
+        (mean_size.max(MIN_GROUP_SIZE).round() as usize).min(max_size)
     }
 
     /// Returns the sum of the losses of `robot_count` robots, in groups of `group_size`, that use `satellite` at once. A robot's
     /// loss is near 0 on a sufficient beam, and otherwise near the logarithm of the overload.
     fn compute_loss(&self, satellite: usize, robot_count: f64, group_size: f64) -> f64 {
         let Some(capacity) = self.capacities[satellite] else { return 0.0 };
-        let overload = robot_count * group_size.powf(capacity.exponent - 1.0) / capacity.robot_count;
+        let unshared_part = if capacity.is_multicast { group_size.powf(MULTICAST_EXPONENT - 1.0) } else { 1.0 };
+        let overload = robot_count * unshared_part / capacity.robot_count;
         robot_count * (overload * overload).ln_1p() / 2.0
     }
 

@@ -216,7 +216,7 @@ fn sum_busy_time_s(choice: &Choice) -> usize {
 #[test]
 fn narrow_beams_spread_robots_over_satellites_and_multicast_less_so() {
     let choose = |beam| create_dense_survey(beam).choose_checked(0.0..DAY_S / 2.0, &[]);
-    let [unicast, multicast, wide] = [(4_500_000, false), (4_500_000, true), (1_000_000_000, false)]
+    let [unicast, multicast, wide] = [(13_500_000, false), (13_500_000, true), (1_000_000_000, false)]
         .map(|(down_bps, is_multicast)| choose(Some(Beam { down_bps, is_multicast })));
     let independent = choose(None);
     assert_eq!([&independent, &wide].map(|choice| choice.groups.len()), [1, 1]);
