@@ -1,0 +1,76 @@
+# Multicast on a beam
+
+The core and the simulator multicast. **The daemon does not yet:** it passes no group to `poll_beam`, so a running satellite serves every beam by unicast. The last section specifies what it must do.
+Figures are simulated as in [the scheduler's entry](beam-scheduler.md), on the workload `beam`.
+
+## The design
+
+No control message changes. A driver names the robots that hear its group, and the share of the datagrams that each hears. Transfers that `poll_beam` returns with one turn are one transmission, and the driver completes it for each receiver.
+
+- **Joint scores.** Every 2 s, and within 250 ms of a new plan, each member's deliveries get the sum of all members' own scores, weighted by their reception. The best payload is then near the head of every queue that has it,
+  and granted before its turn. Members' windows cover 3 s of the beam. Their batches of arrivals end together.
+- **The sum is only a bound.** At the head of the beam it is computed again from the robots that have granted and can receive. If it has fallen, the payload goes back.
+- **A lossy receiver takes part** only if its own score pays for its repair at the beam's price, the score at which the queues exceed the rest of the passes. Horizons of 0.15 and 2 times that gave the same recall.
+- **A contact's volume** goes to the robot's own highest scores, with 0.3 of the remaining time kept for arrivals. Its other deliveries are withheld.
+- **Not members:** robots with a download budget, because every packet of a transmission would count against it, others' repairs too; half-duplex links, which the fault search found 3 to 8% above their capacity; links outside the plan.
+
+| | Granted | Chosen, beams unknown | Chosen [for the beam](../docs/plans.md#beams), in an early version |
+| --- | --- | --- | --- |
+| Unicast | 0.634 | 0.603 | |
+| Multicast, by the highest own score | 0.676 | 0.753 | |
+| By the sum | 0.679 | 0.754 | |
+| And aligned arrivals, prompt ranking, waiting for replies, turns by priority | 0.682 | 0.761 | 0.825, tail 0.66 |
+| Payload per byte of the beam | 2.2 | 7.0 | 5.5 |
+| The prototype | 0.693 | 0.797 | |
+
+These runs had coded repair, and no price of contacts' volumes. Traced runs of the last two columns passed the shared scorer's audit, one with multicast and one without.
+
+The prototype gave a slow robot a whole payload for nothing with the probability of its rate factor. Here it loses single packets, and a fifth of all passes are slow. Of a chosen plan's beam, 0.82 are source bytes, 0.04 packet headers,
+0.05 control traffic and 0.09 repairs. Only 3.5% of the source bytes repeat a payload within a sweep, so little is left for the order to gain. Discounting a robot's first minute, so that neighbours who rise later share its payloads, lost 0.001.
+
+## Why the prototype's sums lost
+
+It summed the scores of unoffered payloads only. A granted copy kept its sum after the others had been served, so every robot that had missed a transmission got one of its own at the rank of the whole crowd.
+Planting that defect here lowers the chosen plan from 0.761 to 0.623, and the payload per byte from 7.0 to 4.6. The prototype lost 0.07; I did not rerun it with the correction.
+
+I expected correct sums to win clearly. They deliver 13% more bytes and raise value-weighted recall by 0.02, but mean recall by 0.001 to 0.003: popular areas are those with much value, where a payload is a small share of an entry.
+My first guess, that the weights of redundant payloads and occupied areas add up to false demand, was wrong (0.001).
+
+## Repair
+
+Each receiver loses its own packets, at its contact's loss and a slow pass's rate factor. Coded repair sends further symbols of an ideal erasure code to the group while each is expected to help more than one receiver, and the rest by unicast.
+
+| | Unicast repair | Coded repair |
+| --- | --- | --- |
+| `beam` granted (two builds) | 0.683 | 0.682 |
+| `beam`, chosen for the beam | 0.826 | 0.825 |
+| `beam-wide`, chosen with beams unknown | 0.862 | 0.857 |
+| Payload per byte, 12 robots of which 8 hear 0.7 | Under 4.0 | Over 6.5 |
+
+I expected the code to win. But most transmissions have under ten receivers, the price keeps poor listeners out of them, and every further symbol counts against the contacts of receivers that are already complete.
+**Unicast repair is the default,** and the daemon needs no decoder. `use_coded_repair` keeps the other.
+
+## What is missed
+
+- **`beam-wide`** scores 0.862 where `field` has 0.907 on the same plan; the aim was 0.015 below it. Before contacts' volumes were priced, a plan of smaller groups was 0.057 below `field`, with about 30 order reports; I have no pair of runs on one plan.
+  Scans lose it all (0.78 against 0.87). Not tried: planning again every minute. Arrivals are ranked as if granted payloads had been sent and waiting ones did not exist, which a thin beam makes wrong for minutes.
+- **`beam` granted** is 0.01 below the prototype, which just reached the aim of 0.70 at full size.
+- **The beam's order** is still reported broken on a few links of each run: 6 of 18,000 granted. The one that I traced is [a stalled transfer on a slow link](beam-scheduler.md#open).
+
+## What the daemon must do
+
+The simulator charges these sizes and delays, except for the reports of missing symbols on the uplink. It assumes that a robot has the key when the link opens, and models no altered or foreign datagram.
+
+1. **Key.** A satellite whose plan says `is_multicast` sends each linked robot the group's address, a key and its epoch, as a control message that 0.4.0 ignores. It changes the key when a manifest revokes a node, and when it has no link left.
+2. **Datagram.** 16 bytes of header (epoch, a datagram number that is the nonce, the low bits of `Turn::number`, the symbol's index), 1,440 bytes of symbol and a tag of 16. Symbols divide what a payload stream would carry: the frame, and then the range.
+   A receiver drops what fails the tag, repeats a number, or belongs to no transmission that it was told of. Any member can forge a tag, so the result is verified against the signed header as on any link; after a failure it asks for all symbols by unicast.
+3. **Membership.** The satellite sends 30 empty datagrams a second. A robot without a download budget reports the share of the numbers that it has heard, averaged over up to 16 s, when that changes by 0.02, and zero when it gets a budget.
+   `GroupBacklog::members` has those with a share above zero. A robot that hears nothing, or runs 0.4.0, never reports.
+4. **Start.** For consecutive `BeamTransfer`s of one turn, the satellite reads the payload once, and tells each receiver the number, alias, range and length on its connection (77 bytes). Datagrams may precede that, so a robot buffers about a second of them.
+   A failed read is one `TransferFailed` per receiver.
+5. **Pacing.** The group is one more `BeamRequest`, without a capacity of its own, whose transmissions go by turn. Their unsent bytes and lowest turn go into `GroupBacklog`.
+6. **Repair.** 50 ms after the last symbol was due, a receiver reports the ranges of symbols that it lacks. The satellite sends that on the link's payload stream, with the transmission's turn, counted in `LinkBacklog`. Only with `use_coded_repair` do up to two rounds of
+   `count_repair_symbols` further symbols go to the group first. A silent receiver delays nobody, and a closed link drops its part.
+7. **End.** The robot stores the whole range and reports `Stored` with the satellite as sender, honouring `DiscardTransfers`. It keeps nothing of an incomplete one. The event log marks each departure as a multicast, and each arrival with its number.
+
+The link emulator must also carry a packet to a group.
