@@ -27,7 +27,11 @@ def keeps_intent(name, station, is_killed):
     if not is_killed:
         require_setup(run_command("import", robot.bundle, *station.get_arguments()).returncode == 0, "an import")
     disk.set_failing(not IS_CONTROL)
-    require_setup(IS_CONTROL or send_intent(station, "refused") >= 500, "a commit to fail")
+    # The file system may have reserved some blocks for the log, which are not discarded.
+    expected_names = {"acknowledged"}
+    while not IS_CONTROL and (status := send_intent(station, intent_name := f"early-{len(expected_names)}")) < 500:
+        require_setup(status == 200 and len(expected_names) < 30, "a commit to fail")
+        expected_names.add(intent_name)
     if is_killed:
         station.stop()
     disk.set_failing(False)
@@ -38,7 +42,7 @@ def keeps_intent(name, station, is_killed):
     disk.remount()
     intents = station.start().send_request("GET", "/v1/intents")[1]
     station.stop()
-    return '"acknowledged"' in json.dumps(intents)
+    return expected_names <= {intent["name"] for intent in intents["intents"]}
 
 
 results = {"running": keeps_intent("north", north, False), "killed": keeps_intent("south", south, True)}
