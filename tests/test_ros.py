@@ -569,6 +569,7 @@ def test_a_path_into_unverified_ground_leaves_the_surroundings_open(
 ) -> None:
     """The second path needs cells that are larger than the surroundings."""
     robot = start_open_robot(start_robot)
+    robot.wait_for_status("answer", "OK")
     with fleet.pause_node("relay"):
         robot.send_request(path=[(0, 0), goal])
         wait_until(lambda: robot.send_request()["cairn: answer"] != "OK")
