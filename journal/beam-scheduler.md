@@ -57,4 +57,5 @@ until it was [limited to compact scans](map-before-hazard-payloads.md). Removing
 ## Open
 
 A higher payload still waits for the rest of a transfer that its link has begun. On a link at 0.44 of its rate, higher turns stretched a 3.4 MB scan of little value from 32 to 62 s, and a note behind it was overtaken for 10 s.
+The checker takes such a link for idle, because it drains its backlog at the full rate, so the report may be its error; the wait is real.
 Starting long transfers in ranges of about 256 KB, as first payloads already do, should bound that for 1% of frames. It is not measured.
