@@ -18,6 +18,8 @@ pub struct TailProbe {
     /// While data is unacknowledged: the latest ACK or probe, or else the first write.
     waiting_since: Option<Instant>,
     min_rtt: Duration,
+    /// The first call of [`Self::poll_probe`].
+    origin: Option<Instant>,
 }
 
 impl TailProbe {
@@ -34,15 +36,21 @@ impl TailProbe {
     }
 
     /// Returns whether a probe is due, and the time of the next one unless an ACK precedes it.
+    ///
+    /// Probes leave only at multiples of the least interval, so the first waits half of one longer on average. On a full
+    /// shared channel, most ACKs take about that interval.
     pub fn poll_probe(&mut self, profile: &LinkProfile, now: Instant) -> (bool, Option<Instant>) {
+        let origin = *self.origin.get_or_insert(now);
         let Some(waiting_since) = &mut self.waiting_since else { return (false, None) };
-        let rtt = profile.estimate_rtt().max(self.min_rtt);
-        let interval = (INTERVAL_RTT_COUNT * rtt).max(profile.scale_duration(MIN_INTERVAL_MS, 50));
-        let is_due = now >= *waiting_since + interval;
+        let period = (INTERVAL_RTT_COUNT * profile.estimate_rtt()).max(profile.scale_duration(MIN_INTERVAL_MS, 50));
+        let interval = period.max(INTERVAL_RTT_COUNT * self.min_rtt);
+        let round_down =
+            |time: Instant| time - Duration::from_nanos_u128((time - origin).as_nanos() % period.as_nanos());
+        let is_due = round_down(now) >= *waiting_since + interval;
         if is_due {
-            *waiting_since = now;
+            *waiting_since = round_down(now);
         }
-        (is_due, Some(*waiting_since + interval))
+        (is_due, Some(round_down(*waiting_since + interval + period - Duration::from_nanos(1))))
     }
 }
 
