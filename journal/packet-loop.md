@@ -30,6 +30,9 @@ An idle machine of 32 cores, release builds, passes of 40 s:
 | --- | --- | --- | --- |
 | 0.4.0 | 1.29 to 1.41 | 158 to 163 | 3, alternating with the next row |
 | The loop with a tick of 10 ms, and a commit every 50 ms | 0.57 to 0.63 | 156 to 159 | 3 |
+| With batches of store operations, less memory, and a tick of 20 ms | 0.69 in a fresh machine; 0.59 on one core beside two other runs | 144, 149 | 1 each |
+
+So both targets are missed. With 400 robots on one core, goodput was 0.56 up and 0.41 down with 0.4.0, and 0.74 and 0.64 with the first loop. Beside twelve other runs, the third row gave 0.67 and 0.47.
 
 The later changes, each as far as we could separate it:
 
@@ -56,6 +59,12 @@ In a fresh virtual machine, the first touch of each page of the page cache added
 Of the memory, 25 MB are pages of the executable, 14 the idle node, about 20 the links' state in the state machine, 12 the incoming chunks and about 20 the outgoing ones. Most of the rest is the allocator's partly used pages.
 
 Not built: one loop per core, which a station would need beyond what one core carries; `sendmmsg`, which `quinn-udp` lacks; a QUIC implementation without an allocation and a B-tree entry per packet.
+
+## A probe that came too soon
+
+Thirty robots on one full channel had a goodput of 34 and 35% with the loop, against 52% before. Repeats showed that most of that was chance: five runs each gave 33 to 43% against 38 to 52%.
+But the loop sent 58,000 to 61,000 packets in every run, against 53,000 to 56,000. The old task had looked for a due tail probe once per interval, and so sent the first half an interval later than the loop's exact timer.
+With the deadline rounded up again, three runs gave 53,000 to 54,000 packets and 40 to 45%.
 
 ## The queue of writes
 
