@@ -1,4 +1,5 @@
-//! Scenarios of the fault search that still break a promise. The README's "Known issues" describes each.
+//! Scenarios of the fault search that break a promise in few runs. The README's "Known issues" describes each that is
+//! expected to fail.
 
 use std::path::Path;
 
@@ -43,6 +44,7 @@ fn saved_observations_reach_every_running_station_after_permanent_faults() {
     assert!(violation.is_none(), "a running station lacks saved observations: {violation:?}");
 }
 
+/// The selection of scans by footprint cures these scenarios. Why the placement omits their scan is unknown.
 #[test]
 fn intent_is_served_after_permanent_faults() {
     let violation = find_violation("starved-intents", "intent starved while the archive could serve it");
