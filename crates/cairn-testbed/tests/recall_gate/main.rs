@@ -45,6 +45,7 @@ fn scale_options(mut options: GenerateOptions) -> GenerateOptions {
     options.links.feeder_up_mbps *= fleet_factor;
     options.links.backbone_mbps *= fleet_factor;
     options.crosslink_mbps *= fleet_factor;
+    options.beam_mbps *= fleet_factor;
     options.satellite_gb *= fleet_factor;
     options.robot_gb *= time_factor.min(1.0);
     options.station_outage_hours *= time_factor;

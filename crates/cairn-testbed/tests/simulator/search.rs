@@ -33,6 +33,12 @@ fn forty_seeds_with_stressors_have_no_violation() {
 }
 
 #[test]
+fn forty_seeds_with_beams_have_no_violation() {
+    assert!((0..40).filter(|seed| generate_trial(*seed, &[Stressor::Beams]).scenario.beams.is_empty()).count() < 4);
+    assert_eq!(search_seeds(0..40, &[Stressor::Beams]), []);
+}
+
+#[test]
 fn forty_seeds_with_endless_faults_have_no_violation() {
     assert_eq!(search_seeds(0..40, &ENDLESS_STRESSORS), []);
 }
