@@ -74,6 +74,8 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [The planner](planner.md). Partly superseded by [satellite-placement](satellite-placement.md), [demand-prediction](demand-prediction.md), [download-prices](download-prices.md), [neighbor-copies](neighbor-copies.md).
 - [What a station loads onto a satellite](satellite-placement.md)
 - [Predicting entries](demand-prediction.md), and [where recall still had headroom](recall-headroom.md)
+- [Stating a beam, emulating it, and checking a run under it](beam-plan-and-checks.md)
+- [Choosing the passes under beams](beam-plan-choice.md)
 - [One scheduler per beam](beam-scheduler.md), and [multicast](multicast.md), with what the daemon must do for it
 - [Prices for downloads and air time](download-prices.md)
 - [Robots as each other's cache](neighbor-copies.md)
