@@ -369,7 +369,7 @@ fn survivor_of_two_stations_claims_again_after_its_clock_has_stepped_back() {
 }
 
 /// The last station is full, and down during `downtime`.
-fn check_full_station_with_retired_streams(downtime: Range<f64>) {
+fn check_full_station_with_retired_streams(downtime: Option<Range<f64>>) {
     let mut scenario = build_fleet(3, &list_ring_links(3), 12_000.0);
     scenario.nodes[get_station(2).index()].storage_bytes = 20_000_000;
     scenario.observations.truncate(40);
@@ -377,7 +377,9 @@ fn check_full_station_with_retired_streams(downtime: Range<f64>) {
     for start_s in (1..20).map(|index| f64::from(index) * 2.0 * STEP_S + 50.0) {
         scenario = add_fault(scenario, SCOUT, start_s..start_s + 10.0, FaultKind::Kill);
     }
-    scenario = add_fault(scenario, get_station(2), downtime, FaultKind::Kill);
+    if let Some(downtime) = downtime {
+        scenario = add_fault(scenario, get_station(2), downtime, FaultKind::Kill);
+    }
     let passes_last_check = |page_stream_count| {
         let mut options = SimulationOptions::default();
         options.tuning.restoration_page_stream_count = page_stream_count;
@@ -391,12 +393,13 @@ fn check_full_station_with_retired_streams(downtime: Range<f64>) {
 
 #[test]
 fn full_station_keeps_claiming_after_streams_have_retired_without_it() {
-    check_full_station_with_retired_streams(3000.0..3100.0);
+    check_full_station_with_retired_streams(None);
+    check_full_station_with_retired_streams(Some(3000.0..3100.0));
 }
 
 /// An open bug: no state lists the old payloads of a retired stream, and a full station takes no further page of them.
 #[test]
 #[should_panic(expected = "a full station that has every header lacks history")]
 fn full_station_keeps_claiming_after_streams_have_retired_during_its_downtime() {
-    check_full_station_with_retired_streams(2500.0..6000.0);
+    check_full_station_with_retired_streams(Some(2500.0..6000.0));
 }
