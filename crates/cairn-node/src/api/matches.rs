@@ -25,9 +25,9 @@ use crate::NodeHandle;
 /// These two bound the memory of one query. The first counts only the matches that the ranking has to see.
 const MAX_CANDIDATE_COUNT: usize = 2_000_000;
 pub const MAX_FEATURE_COUNT: usize = 200_000;
-/// A station ranks exhaustively up to this many rows, or this many per unit of the limit if that is more. Beyond it, the
-/// fixed costs of pruning pay.
-const MAX_EXHAUSTIVE_ROW_COUNT: usize = 10_000;
+/// A station ranks exhaustively if its runs have up to this many rows of the area, or this many per unit of the limit if
+/// that is more. Beyond it, the fixed costs of pruning pay.
+const MAX_EXHAUSTIVE_ROW_COUNT: usize = 45_000;
 const EXHAUSTIVE_ROWS_PER_FEATURE: usize = 4;
 
 pub struct Matches {

@@ -64,14 +64,15 @@ pub fn list_runs(connection: &Connection, key: Tile, since: Timestamp) -> Result
     statement.query_and_then([key.0.cast_signed(), since], decode_row)?.collect()
 }
 
-/// Returns about how many rows the runs of `keys` have that begin at or after `since`.
+/// Returns about how many rows the runs of `keys` have from `since` on, as if their times were evenly spread.
 pub fn count_sealed_rows<'a>(
     connection: &Connection,
     keys: impl IntoIterator<Item = &'a Tile>,
     since: Timestamp,
 ) -> Result<usize> {
     let mut statement = connection.prepare_cached(
-        "SELECT total(row_count) FROM tile_runs WHERE tile = ?1 AND last_at >= ?2 AND first_at >= ?2",
+        "SELECT total(row_count * iif(first_at >= ?2, 1, (last_at + 1.0 - ?2) / (last_at + 1.0 - first_at)))
+         FROM tile_runs WHERE tile = ?1 AND last_at >= ?2",
     )?;
     let count_rows =
         |key: &Tile| Ok(statement.query_row([key.0.cast_signed(), since], |row| row.get::<_, f64>(0))? as usize);

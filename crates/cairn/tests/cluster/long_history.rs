@@ -14,7 +14,7 @@ use rand::prelude::*;
 
 use crate::{EXECUTABLE, reserve_cores};
 
-const OBSERVATION_COUNT: usize = 15_000;
+const OBSERVATION_COUNT: usize = 50_000;
 
 fn count_sealed_rows(station: &ClusterNode) -> usize {
     let path = station.get_data_directory().join("index.sqlite");

@@ -18,7 +18,8 @@ use crate::api::query_threads::{drop_on_helper, run_in_parallel, run_pipeline};
 const BATCH_ITEM_COUNT: usize = 256;
 const MAX_QUEUED_BATCH_COUNT: usize = 4;
 
-/// Returns `None` if the area has more than `max_row_count` rows, or more than [`MAX_CANDIDATE_COUNT`] matches.
+/// Returns `None` if the area's runs have more than `max_row_count` rows, if the scan reads over twice as many, headers included,
+/// or if there are more than [`MAX_CANDIDATE_COUNT`] matches.
 pub fn rank_area(input: &RankingInput, max_row_count: Option<usize>) -> ApiResult<Option<RankedArea>> {
     let &RankingInput { store, fleet, area, query, now, filter, .. } = input;
     let (mut candidates, mut known) = (Candidates::for_area(area, fleet, query, now), input.create_known());
@@ -58,7 +59,7 @@ fn scan_area(
     handle_progress: impl FnMut(ScanProgress) + Send,
 ) -> ApiResult<Option<AreaScan>> {
     let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_BATCH_COUNT);
-    let max_count = max_row_count.unwrap_or(usize::MAX);
+    let max_count = max_row_count.map_or(usize::MAX, |count| 2 * count);
     let batcher =
         ItemBatcher { sender, batch: Vec::new(), item_count: 0, row_count: 0, max_row_count: max_count, meter };
     let filter = ScanFilter { max_sealed_row_count: max_row_count, ..filter };

@@ -273,7 +273,7 @@ fn a_limited_query_ranks_few_of_the_matches() {
     let area = QueryArea::from_geometry(&ground.into(), history.fleet.model.resolution);
     let (query, excluded, meter) =
         (Query { limit: Some(20), ..Query::default() }, AliasSet::new(), WorkMeter::default());
-    let ranked = rank_area(&create_input(&history, &area, &query, (&excluded, &meter))).ok().unwrap();
+    let ranked = pruned::rank_area(&create_input(&history, &area, &query, (&excluded, &meter))).ok().unwrap();
     let match_count: usize = ranked.amounts.iter().map(|amounts| amounts.known.observation_count).sum();
     assert!(
         match_count > 25_000 && ranked.scan.rows.len() < match_count / 5,
