@@ -83,9 +83,13 @@ inline std::vector<Shortfall> list_shortfalls(const nlohmann::json& answer, cons
         const double age_s = now_s - parse_time_s(coverage[kind].at("complete_through"));
         const double history_s = now_s - parse_time_s(coverage[kind].at("complete_since"));
         const bool has_enough_history = limits.min_history_s && history_s >= *limits.min_history_s;
+        const auto max_history_s = coverage[kind].value("max_history_s", nlohmann::json());
+        const bool exceeds_kind =
+            limits.min_history_s && max_history_s.is_number() && !(*limits.min_history_s <= max_history_s.get<double>());
+        const bool lacks_history = coverage[kind].at("lacks_history") == true || exceeds_kind;
         if (age_s < -max_clock_error_s) shortfalls.push_back({"wrong_clock", kind});
         if (!(age_s <= limits.max_age_s)) shortfalls.push_back({"stale", kind});
-        if (coverage[kind].at("lacks_history") && !has_enough_history) shortfalls.push_back({"lacks_history", kind});
+        if (lacks_history && !has_enough_history) shortfalls.push_back({"lacks_history", kind});
     }
     std::set<std::string> uncertain_kinds;
     for (const nlohmann::json& header : list_current_headers(answer)) {

@@ -28,8 +28,8 @@ with Fleet(get_base_port(22630), quotas, [(*pair, 2e7) for pair in pairs], cycle
     def put_later(index):
         return put_capture(index, 5 * SCALE * DAY_COUNT, 1, -149.87, "thaw_hole")
 
-    def query_valley():
-        return fleet.send_request("robot-small", "POST", "/v1/query", {"area": "valley"}, timeout_s=60)[1]
+    def query_valley(**members):
+        return fleet.send_request("robot-small", "POST", "/v1/query", {"area": "valley", **members}, timeout_s=60)[1]
 
     with ThreadPoolExecutor(16) as executor:
         ids = list(executor.map(put_history, range(10 * SCALE * DAY_COUNT)))
@@ -49,6 +49,8 @@ with Fleet(get_base_port(22630), quotas, [(*pair, 2e7) for pair in pairs], cycle
     stated_s = [answer["coverage"][kind].get("max_history_s") for kind in ("thaw_hole", "passability_note")]
     if IS_CONTROL or stated_s != [None, 8 * DAY_S]:
         finish_case(not IS_CONTROL, f"the check passes, and max_history_s is {stated_s}")
+    if passes_check(query_valley(since=format_time(now_s - 30 * DAY_S)), MAX_AGE_S):
+        finish_case(True, "the check passes for a query that asks for 30 days of notes")
 
     fleet.write_file("kinds.toml", "[kinds.passability_note]\nweight = 3\nhalf_life_s = 43200\n")
     fleet.run_cairn("fleet", "update", "--kinds", "kinds.toml")

@@ -18,7 +18,8 @@ pub struct AnswerLimits {
     pub max_age: Duration,
     /// The kinds whose headers must be complete. If it is empty, those are all distinct kinds of the answer.
     pub kinds: Vec<String>,
-    /// Accepts `lacks_history` if the headers are complete at least this far back.
+    /// Accepts `lacks_history` if the headers are complete at least this far back. If it exceeds a kind's `max_history_s`,
+    /// they must be.
     pub min_history: Option<Duration>,
     /// By kind, such as `terrain_scan`.
     pub min_covered_share: BTreeMap<String, f64>,
@@ -149,7 +150,10 @@ impl Answer {
             let detail = format!("the {kind} headers are {age_s:.0} s old, above max_age_s {max_age_s}");
             add_shortfall(ShortfallReason::Stale, detail);
         }
-        if coverage.lacks_history && limits.min_history.is_none_or(|min_history| history_s < min_history.as_secs_f64())
+        let min_history_s = limits.min_history.map(|min_history| min_history.as_secs_f64());
+        let exceeds_kind = min_history_s.zip(coverage.max_history_s).is_some_and(|(min_s, max_s)| min_s > max_s);
+        if (coverage.lacks_history || exceeds_kind)
+            && min_history_s.is_none_or(|min_history_s| history_s < min_history_s)
         {
             let detail = format!("{kind} captures from over {history_s:.0} s ago may be missing");
             add_shortfall(ShortfallReason::LacksHistory, detail);

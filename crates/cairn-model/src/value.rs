@@ -115,8 +115,9 @@ impl Kind {
     }
 
     /// Returns the earliest capture time that a query with `query_since` needs at `now`. `None` is unlimited.
+    /// `max_history_s` applies only without `query_since`, which may ask for more.
     pub fn find_needed_since(&self, query_since: Option<Timestamp>, now: Timestamp) -> Option<Timestamp> {
-        query_since.max(self.get_max_history_ms().map(|max_history_ms| now.saturating_sub(max_history_ms)))
+        query_since.or(self.get_max_history_ms().map(|max_history_ms| now.saturating_sub(max_history_ms)))
     }
 
     pub fn get_gain_rule(&self) -> GainRule {

@@ -97,5 +97,7 @@ def _check_headers(
     elif not age_s <= max_age_s:
         yield Shortfall("stale", kind, f"the {kind} headers are {age_s:.0f} s old, above max_age_s {max_age_s:g}")
     history_s = (now - coverage.complete_since).total_seconds()
-    if coverage.lacks_history and not (min_history_s is not None and history_s >= min_history_s):
+    max_history_s = coverage.max_history_s
+    exceeds_kind = min_history_s is not None and max_history_s is not None and not min_history_s <= max_history_s
+    if (coverage.lacks_history or exceeds_kind) and not (min_history_s is not None and history_s >= min_history_s):
         yield Shortfall("lacks_history", kind, f"{kind} captures from over {history_s:.0f} s ago may be missing")

@@ -170,7 +170,7 @@ class KindCoverage(BaseModel):
     complete_delay_s: float | None = None
     """Its states of the other stations may be this much older than `complete_through`. 0 over terrestrial links."""
     lacks_history: bool = True
-    """The kind is distinct, and `complete_since` reaches back neither as far as the query does nor `max_history_s`."""
+    """The kind is distinct, and `complete_since` does not reach back to `since`, or without it by `max_history_s`."""
     max_history_s: float | None = None
     """The operator has declared older observations obsolete, so they may be absent. None if it is unlimited."""
     known: KnownAmount = KnownAmount()
@@ -260,8 +260,9 @@ class Answer(Matches):
         """Return whether this answer was fresh and complete enough at `answered_at`, and if not, why.
 
         For each of `kinds` (default: the distinct ones), the node must have every header that a station held
-        `max_age_s` ago. `min_history_s` accepts headers that are complete only that far back. `min_covered_share` is by
-        kind, such as `terrain_scan`. A true result does not mean that the ground is free of hazards.
+        `max_age_s` ago. `min_history_s` accepts headers that are complete only that far back, and requires that if it
+        exceeds a kind's `max_history_s`. `min_covered_share` is by kind, such as `terrain_scan`.
+        A true result does not mean that the ground is free of hazards.
         """
         shares = min_covered_share or {}
         return CheckResult(list(iter_shortfalls(self, max_age_s, kinds, min_history_s, shares, min_estimated_recall)))

@@ -241,8 +241,8 @@ pub struct KindCoverage {
     /// Its states of the other stations may be this much older than `complete_through`. It is 0 over terrestrial links.
     #[serde(default)]
     pub complete_delay_s: Option<f64>,
-    /// The kind is distinct, and older observations may be absent: `complete_since` is null, or reaches back neither
-    /// as far as the query does nor `max_history_s`.
+    /// The kind is distinct, and older observations may be absent: `complete_since` is null, or does not reach back to
+    /// the query's `since`, or without one by `max_history_s`.
     #[serde(default)]
     pub lacks_history: bool,
     /// The operator has declared older observations of this kind obsolete, so they may be absent. Null if it is unlimited.
