@@ -127,7 +127,7 @@ pub fn insert_gap(gaps: &mut Vec<Gap>, added: Gap) {
 
 /// Merges the gaps of equal kinds whose corners lie in the same squares, of the finest grid that leaves `max_count`. A box
 /// then grows by less than a square on each side, however often it is merged.
-fn merge_gaps(gaps: &mut Vec<Gap>, max_count: usize) {
+pub fn merge_gaps(gaps: &mut Vec<Gap>, max_count: usize) {
     // Squares start at about 180 m. After the last step, the kinds no longer count.
     for shift in 14..=u32::BITS + 1 {
         if gaps.len() <= max_count {

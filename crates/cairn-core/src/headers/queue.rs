@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet, SEQUENCE_LIMIT, StreamId};
 use cairn_model::fleet::NodeId;
-use cairn_model::gap::{Gap, insert_gap};
+use cairn_model::gap::{Gap, insert_gap, merge_gaps};
 use cairn_model::grid::Resolution;
 use cairn_model::header_block::{BlockKey, HeaderBlock};
 use cairn_model::header_message::{AliasWord, HeaderClaim};
@@ -31,6 +31,8 @@ const WORD_BYTES: usize = 32;
 const BLOCK_BYTES: usize = 100;
 const SUMMARY_SAVING_BYTES: usize = 12;
 const ENVELOPE_SAVING_BYTES: usize = 125;
+/// A claim is repeated every 30 s, and each gap adds about 38 bytes to it.
+const MAX_CLAIM_GAP_COUNT: usize = 16;
 /// The least that a header takes in a batch.
 const MIN_HEADER_BYTES: usize = 50;
 /// A speculative header uses this many times as much of its source's share as a declared one. So declared zones go
@@ -322,6 +324,7 @@ impl HeaderQueue {
         for gap in iter_obsolete_gaps(obsolete).chain(declined.iter().copied()).chain(unsent) {
             insert_gap(&mut claim.gaps, gap);
         }
+        merge_gaps(&mut claim.gaps, MAX_CLAIM_GAP_COUNT);
     }
 
     pub fn skipped_until(&self) -> &Omissions {
