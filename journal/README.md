@@ -49,6 +49,7 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [Claims during an upgrade from 0.4.0](claims-beside-previous-release.md)
 - [Compact headers](compact-headers.md)
 - [One robot's flood failed checks 3 km away](located-gaps.md)
+- [A season of history](history-by-holdings.md)
 - [A start replayed every capture through the choice model](start-replays-recent-track.md)
 - [A station declines no header](station-declines-no-header.md)
 - [Retracted pending headers on every role](retracted-headers-on-every-role.md)

@@ -21,6 +21,8 @@ A gap is a box, kinds and a time. A query has it if the centre of one of its cel
 The key is the four corners, so a box never grows beyond its squares. Merging by centre and size would let it double at each merge.
 With 20,000 headers in two places, ground 400 m away stays complete.
 
+Claims first carried the whole list. A full satellite's control bytes then grew by over half between 12 and 48 periods of restarts, which failed `state_and_control_traffic_do_not_grow_with_restarts`. A claim now has at most 16 gaps.
+
 A missing correction can matter wherever its zones are requested, so its gap has those zones' ground, and every kind. So has a block that 0.4.0 stored, for its own kinds.
 
 Expiry is not a gap: expired blocks lie everywhere, and would only make the merged boxes wide.
@@ -47,7 +49,7 @@ It would ignore gaps. A request says that it reads them; any other peer gets `si
 `headers/tests/history.rs` has a flood at each role's table and one that outruns the links. `claims_with_gaps_and_conditions_are_true_under_random_events_and_return_afterwards` checks every claim at sites 2 and 3 km apart.
 `tests/cases/hazard_flood_fails_distant_check.py` is the original, on real processes.
 
-Ten defects were planted one at a time, each of which drops one kind of gap or one condition. The random test found all ten, and the directed tests six.
+Ten defects were planted one at a time, each of which drops one kind of gap or one condition. The random test found all ten, and the directed tests six. Without them, it passes 5,000 more seeds.
 On real processes, robots and a satellite of 0.4.0 linked with new stations and satellites, and no claim covered a missing header.
 
 ## Limits
