@@ -74,3 +74,8 @@ The simulator charges these sizes and delays, except for the reports of missing 
 7. **End.** The robot stores the whole range and reports `Stored` with the satellite as sender, honouring `DiscardTransfers`. It keeps nothing of an incomplete one. The event log marks each departure as a multicast, and each arrival with its number.
 
 The link emulator must also carry a packet to a group.
+
+## Bytes after the last contact
+
+The gate's `beam` broke the rule "beam usage without a contact". The group went on sending for about 4 s after the satellite's last robot contact, until that link timed out, and the end fell just before a full minute.
+The simulator now counts a beam's bytes only while one of its robots' links is open, as the emulator does.

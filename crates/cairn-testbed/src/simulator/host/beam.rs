@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use cairn_core::beam::{BeamBacklog, BeamDivider, BeamRequest, BeamTransfer, LinkBacklog, Turn};
-use cairn_model::fleet::NodeId;
+use cairn_model::fleet::{NodeId, Role};
 use cairn_model::plan::Beam;
 
 use super::Host;
@@ -160,7 +160,11 @@ impl<'a> Host<'a> {
         let beam_bytes = beam.rate * (period.end - period.start) + beam.overdraft_bytes;
         let unused_bytes = beam.divider.divide_bytes(beam_bytes, &mut beam.requests);
         beam.overdraft_bytes = unused_bytes.min(0.0);
-        if unused_bytes < beam_bytes {
+        // The group goes on sending until the last link has timed out, and the emulator counts nothing without a contact.
+        let has_open_link = self.links.iter().any(|(peer, link)| {
+            link.transmitter.connection.cut_s > period.start && self.environment.scenario.get_role(*peer) == Role::Robot
+        });
+        if unused_bytes < beam_bytes && has_open_link {
             self.recorder.record_beam_bytes(period.start, beam_bytes - unused_bytes);
         }
         for request in beam.requests.iter().filter(|request| request.allowed.sum_bytes() > 0.0) {
