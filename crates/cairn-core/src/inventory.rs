@@ -354,12 +354,12 @@ impl Inventory {
         puts.map(|reservation| reservation.allocated_bytes).sum()
     }
 
-    /// Returns the space of the payloads that peers have been granted, including their stored ranges.
-    pub fn sum_download_bytes(&self) -> u64 {
+    /// Returns the space of each payload that a peer has been granted, including its stored ranges.
+    pub fn iter_download_bytes(&self) -> impl Iterator<Item = u64> {
         let downloads = self.reservations.iter().filter(|(_, reservation)| reservation.sender.is_some());
         let get_partial_bytes =
             |alias| self.partials.get(alias).map_or(0, |it| get_allocated_bytes(it.item.size_bytes));
-        downloads.map(|(alias, reservation)| reservation.allocated_bytes + get_partial_bytes(alias)).sum()
+        downloads.map(move |(alias, reservation)| reservation.allocated_bytes + get_partial_bytes(alias))
     }
 
     /// Returns the grant time and alias of each peer's reservation, in no particular order.

@@ -29,6 +29,8 @@ pub struct OfferLimits<'a> {
     pub grantable_bytes: Option<u64>,
     /// The space that further payloads may take. The last one may exceed it, so that no size is excluded.
     pub reservable_bytes: Option<u64>,
+    /// The space that the payloads of an idle link may take although `reservable_bytes` is 0. None may exceed it.
+    pub idle_link_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -139,9 +141,10 @@ pub fn compute_space_request<'a>(view: &OfferView, entries: &'a [OfferEntry]) ->
     let sizes = new_entries.iter().map(|entry| inventory.get_needed_bytes(entry.alias(), entry.size_bytes));
     let max_bytes = view.limits.reservable_bytes.unwrap_or(u64::MAX);
     let add_size = |total_bytes, size_bytes| total_bytes + if total_bytes < max_bytes { size_bytes } else { 0 };
-    let needed_bytes = sizes.clone().fold(0, add_size) + reserved_bytes;
+    let idle_link_size = sizes.clone().find(|size_bytes| (1..=view.limits.idle_link_bytes).contains(size_bytes));
+    let needed_bytes = idle_link_size.unwrap_or_else(|| sizes.clone().fold(0, add_size)) + reserved_bytes;
     let min_bytes = sizes.min()? + reserved_bytes;
-    (needed_bytes > inventory.get_free_bytes() && max_bytes > 0).then_some(SpaceRequest {
+    (needed_bytes > inventory.get_free_bytes() && (max_bytes > 0 || idle_link_size.is_some())).then_some(SpaceRequest {
         needed_bytes,
         min_bytes,
         class,
@@ -214,7 +217,7 @@ pub fn decide_offer(view: &OfferView, entry: &OfferEntry) -> OfferDecision {
     }
     if needed_bytes > inventory.get_free_bytes().saturating_sub(view.limits.reserved_bytes)
         || (needs_surplus && needed_bytes > get_surplus_bytes(inventory))
-        || (needed_bytes > 0 && view.limits.reservable_bytes == Some(0))
+        || (needed_bytes > view.limits.idle_link_bytes && view.limits.reservable_bytes == Some(0))
     {
         return OfferDecision::NoSpace;
     }
@@ -227,14 +230,15 @@ pub fn decide_offer(view: &OfferView, entry: &OfferEntry) -> OfferDecision {
 /// Returns the size below which a payload may still be granted after the refusal of `entry`, evictions included.
 pub fn compute_size_limit(view: &OfferView, eviction: &Eviction, entry: &OfferEntry) -> u64 {
     let limit_bytes = match get_eviction_class(entry, view.context.role) {
-        _ if view.limits.reservable_bytes == Some(0) => 0,
         Some(class) => {
             view.inventory.get_free_bytes() + eviction.get_evictable_bytes(class, view.context.now).unwrap_or(0)
         }
         None => get_surplus_bytes(view.inventory),
     };
+    let max_bytes = if view.limits.reservable_bytes == Some(0) { view.limits.idle_link_bytes } else { u64::MAX };
     limit_bytes
         .saturating_sub(view.limits.reserved_bytes)
+        .min(max_bytes)
         .min(entry.size_bytes.into())
         .min(view.limits.grantable_bytes.unwrap_or(u64::MAX))
 }

@@ -137,6 +137,7 @@ fn answer_offer(
             let link_bytes = get_link_bytes(entry.range().len() as u32);
             limits.grantable_bytes = limits.grantable_bytes.map(|bytes| bytes - link_bytes);
             limits.reservable_bytes = limits.reservable_bytes.map(|bytes| bytes.saturating_sub(needed_bytes));
+            limits.idle_link_bytes = limits.idle_link_bytes.saturating_sub(needed_bytes);
         }
         if is_relay_offer(services, peer, entry, &decision)
             && services.robot_relay.offers.record_offer(&services.context, entry.alias())

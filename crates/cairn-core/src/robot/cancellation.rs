@@ -14,7 +14,7 @@ use crate::services::Services;
 use crate::timer::has_elapsed;
 
 /// Twice the time by which offers run ahead of sending.
-const STALLED_GRANT_MS: i64 = 6000;
+pub const STALLED_GRANT_MS: i64 = 6000;
 
 /// Cancels the fewest downloads, latest grant first, after which eviction can free `needed_bytes`. Returns false, and
 /// cancels none, if custody and other puts leave less than that.

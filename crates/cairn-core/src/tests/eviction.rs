@@ -387,9 +387,7 @@ fn create_robot_at_download_limit() -> Harness {
     robot
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the second pass starts late")]
 fn second_pass_gets_a_payload_within_20_seconds_beside_a_large_download_after_two_losses() {
     let mut robot = create_robot_at_download_limit();
     let is_granted = (1..=4).any(|index| {
@@ -398,6 +396,25 @@ fn second_pass_gets_a_payload_within_20_seconds_beside_a_large_download_after_tw
         offer_item(&mut robot, STATION, 20, TransferClass::Delivery) == OfferStatus::Granted
     });
     assert!(is_granted, "the second pass starts late");
+    assert_eq!(robot.node.get_status().counters.evicted_partial_count, 0);
+}
+
+#[test]
+fn idle_link_gets_no_payload_that_exceeds_the_limit_on_downloads_without_the_largest_download() {
+    let mut robot = create_robot_at_download_limit();
+    for index in 1..=2 {
+        robot.advance_clock(5000);
+        offer_large_chunk(&mut robot, index);
+    }
+    for (sequence, size_bytes, expected) in [
+        (20, 6 * SIZE_BYTES, OfferStatus::NoSpace),
+        (21, 2 * SIZE_BYTES, OfferStatus::Granted),
+        // The link is no longer idle.
+        (22, SIZE_BYTES, OfferStatus::NoSpace),
+    ] {
+        let entry = OfferEntry::new(create_alias(sequence), size_bytes, &(0..CHUNK_BYTES), TransferClass::Delivery);
+        assert_eq!(pass_offer(&mut robot, STATION, entry).statuses().next(), Some(expected), "{sequence}");
+    }
 }
 
 #[test]
