@@ -24,7 +24,7 @@ Its payloads must fit that space whole, so downloads still take at most half of 
 | Runs that break promise 4 | 2 | 0 |
 | Longest wait for a first payload | 25.0 s | 10.3 s |
 
-A link still waits if each payload that it offers exceeds that space.
+"Before" is a build from a few commits earlier. A link still waits if each payload that it offers exceeds that space.
 
 **Tests.** The second fix has `second_pass_gets_a_payload_within_20_seconds_beside_a_large_download_after_two_losses`, which failed before it, and
 `idle_link_gets_no_payload_that_exceeds_the_limit_on_downloads_without_the_largest_download`. The first has `limit_on_downloads_cancels_only_the_largest_grant_and_only_once_it_has_stalled`, and
