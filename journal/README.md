@@ -474,7 +474,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A robot that ran two hours a day was not scrubbed weekly](scrub-follows-uptime.md)
 - [Only one request waited for the packed copy of a damaged payload](second-download-gets-404.md)
 - [A second loss of a repaired payload was not announced](second-loss-is-not-announced.md)
-- [The second of two overlapping passes idles on a small robot (partly fixed)](second-pass-idles-on-small-robot.md)
+- [The second of two overlapping passes idles on a small robot](second-pass-idles-on-small-robot.md)
 - [A claim kept a shared clock lead after the clocks were corrected](shared-clock-lead-postdates-claim.md)
 - [Two nodes with one index replaced each other's link](shared-index-replaces-links.md)
 - [A silent or slow archive](silent-archive.md)
