@@ -103,3 +103,21 @@ The total of losses has not fallen. These rows include the other fixes that land
 | All 3,000 scenarios of that range | 188, **205** (15); 240 in 0.3.0 | 9,380, 9,399 | 0.4249, 0.4251 |
 | The 26 of the 991 with losses, first 20 cycles, six run seeds; with the sparing on satellites | 1,125, 1,132 | 770, 843 | 0.2778, 0.2817 |
 | 141123, run seeds 1 to 40 | 491, 419 | | |
+
+**A satellite idled on the last route.** Later, run seed 6 of 109483 lost 14 observations on a route with room. A model traced it.
+Satellite-1 sent 4.9 MB of a possible 13 MB to station-1 at 3,228 s, with idle periods of 13 to 17 s.
+The station's list of missing payloads raised every copy at risk to the first rank, including those that another running station had receipted.
+Each of those was lowered only at its grant, which cancelled the grant, so each offer window cost a round trip without a payload.
+The satellite now queues them as second copies, and that pass carries 13.0 MB. The sums are over run seeds 1 to 24:
+
+| Commit | Runs with a loss on a route with room | Runs with a loss under rule A | Saved | Lost |
+| --- | --- | --- | --- | --- |
+| 29f02f50 | 0 | | | 996 |
+| 99147aef | 0 | 3 of the first 8 | | 995 |
+| 4c96ac1f | 3 | | | 1,041 |
+| b81bc03a | 5 | 2 | 2,566 | 1,042 |
+| With the change | 0 | **15** | 2,781 | **1,259** |
+
+More observations are saved, and about as many more are lost in the wipes that follow, so the number that survives is unchanged.
+The losses under rule A stay open. At run seed 6 it is one payload of 1.7 MB that this pass, now full, does not reach; the other runs were not traced.
+Second copies leave in the order of their aliases. Sending the smallest first was not tried.

@@ -27,9 +27,15 @@ impl Satellite {
         let at_risk = self.custody.at_risk();
         for link in links.select_mut(|peer, _| self.carrier.leads_to_station(peer)) {
             let opened_at = link.opened_at();
+            // A restored copy is queued as a second copy. Lowering it only at its grant would cancel that grant, and idle
+            // the link for one round trip per offer window.
+            let compute_priority = |item: &Item| {
+                let priority = rank_copy_at_risk(opened_at, item);
+                if self.custody.is_restored(item.alias) { Priority { score: 0.0, ..priority } } else { priority }
+            };
             link.scheduler_mut().rerank(context.now, |Transfer { item, priority, .. }| {
                 Some(if at_risk.contains(item.alias) {
-                    rank_copy_at_risk(opened_at, item)
+                    compute_priority(item)
                 } else if (priority.class, priority.deadline) == (TransferClass::Archive, Deadline::At(opened_at)) {
                     create_relay_candidate(context, item, TransferClass::Replication).priority
                 } else {
@@ -39,7 +45,7 @@ impl Satellite {
             if link.peer_role() == Role::Satellite {
                 let unsent = at_risk.difference(link.holdings()).difference(&link.queue().collect_aliases());
                 let items = inventory.iter_items(&unsent);
-                let copies = items.map(|item| TransferCandidate::new(item, rank_copy_at_risk(opened_at, item)));
+                let copies = items.map(|item| TransferCandidate::new(item, compute_priority(item)));
                 link.scheduler_mut().submit(copies, context.now, Some(context.now));
             }
         }
