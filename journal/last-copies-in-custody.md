@@ -49,6 +49,16 @@ With the later fixes of satellites and of [the refill](refill-waits-for-second-c
 | Refused captures | 9,967 | 10,127 |
 | Saved | 532,803 | 532,641 |
 
+**On unused seeds, more is lost than with 0.4.0 (open).** Another model simulated the scenarios that 0.4.0 writes for seeds 38200000 to 38202999, once each.
+
+| | 0.4.0 | b81bc03a |
+| --- | --- | --- |
+| Saved observations without a copy | 278 | **558** |
+| The same, without seed 38200633 | 261 | 255 |
+| Refused captures | 10,250 | 10,303 |
+
+Seed 38200633 wipes stations, satellites and robots repeatedly. It is no chance: at five run seeds it loses 17 to 64 with 0.4.0, 215 to 265 with 29f02f50, and 303 to 311 with b81bc03a. The first rise precedes 4d080aa0, and the second lies between 99147aef and 4c96ac1f. Neither cause has been traced.
+
 **Cost.**
 
 - While only one station holds a full robot's cache, the robot [refuses captures](one-receipt-leaves-store-in-custody.md), and a full satellite refuses uploads. Downloads can fill it meanwhile.
