@@ -101,3 +101,16 @@ The events stay, because they also rank again what is queued, and spare a captur
 
 `connected_stations_supply_robots_as_well_as_a_full_mesh` draws six networks, which lose at most 0.007. `chain_of_six_stations_replicates_without_relays` runs real processes: 0.4.0 relays all 20 observations, and now none is relayed.
 The same chain with two stations and a satellite of 0.4.0 saved and replicated everything.
+
+## Full size, on an unused seed
+
+Seed 7301, simulated once each, and scored independently. Every promise was kept, and false clearances were 0.002.
+
+| | Entry recall | Cleared share | Saved share |
+| --- | --- | --- | --- |
+| `field`, 0.4.0 | 0.852 | 0.893 | 0.855 |
+| `field`, 4c96ac1f | 0.850 | 0.893 | 0.855 |
+| `ring`, 4c96ac1f | 0.850 | 0.892 | 0.856 |
+
+`archive-only` of 0.4.0 saves 0.879 of `field`, so the guard holds narrowly. The other workloads were stopped unfinished: we had built the executable with `lto = "off"` to save minutes, and it ran about 1.7 times as long.
+Baselines of 0.4.0, as recall and cleared share: `field` 7302 0.824, 0.738; chosen `field` 7301 0.955, 0.991 and 7302 0.947, 0.978; `no-backbone` 0.961, 0.940 (4 late) and 0.957, 0.958 (34 late); `bent-pipe` 0.981 and 0.978, both 1.0.

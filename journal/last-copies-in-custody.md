@@ -81,3 +81,6 @@ We found no wrong decision. The scenario loses about 0.6 observations per run wi
 With the withdrawn limit on downloads, run seeds 1 to 48 passed; without it, seed 6 fails.
 
 **Tests.** `cairn-core/src/tests/eviction/last_copies/`, `cairn-store/tests/store/early_eviction.rs`, and `tests/cases/full_robot_frees_copies_at_risk.py` on real processes.
+
+**A lead for seed 38200633.** With 29f02f50, 207 of the 218 lost payloads have 3 KB, and 208 were restored after a warning. Only robot-0 is never wiped. In its first 7,000 s, 0.4.0 sends it 1,140 observations, 29f02f50 938, and a later build 853, which roughly matches the added losses.
+0.4.0 relays 348 of them in contact 29 alone, and the later builds at most 40. The suspect is the limit of what a robot can pass on (ground-network.md); we have not tested that.
