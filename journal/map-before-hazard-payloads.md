@@ -30,3 +30,8 @@ So a hazard's payload waits for at most the unmapped tiles, and only those that 
 | With this and [delivery by footprints](scans-by-footprint.md) | **1.000, 1.000, 0.987** | 1.000, 1.000, 1.000 |
 
 The second column is the gain of footprints alone. The run preceded the bitmap of that entry. There, too, are the costs in recall, of both changes together.
+
+## Scaled payloads
+
+The limit of a compact scan ignored `payload_scale`, which shrinks sizes and not footprints. In an accelerated cluster every point cloud was then compact and overtook the hazards:
+`simulator_and_cluster_agree` had a recall of 0.78 against 0.82 simulated. We first blamed the host's load, without looking at the emulator's lag. Sizes are now divided by the scale.

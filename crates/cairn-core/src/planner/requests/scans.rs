@@ -66,8 +66,9 @@ fn compute_best_improvement(need: &TileNeed, tile: Tile, candidate: &Candidate, 
     candidate.get_offsets(tile).into_iter().map(usize::from).map(compute_improvement).fold(0.0, f32::max)
 }
 
-fn is_compact(item: &Item) -> bool {
-    f64::from(item.size_bytes)
+/// `item.size_bytes` has been multiplied by `payload_scale`, but its footprint has not.
+fn is_compact(item: &Item, payload_scale: f64) -> bool {
+    f64::from(item.size_bytes) / payload_scale
         <= MAX_COMPACT_HEADER_BYTES + MAX_COMPACT_BYTES_PER_M2 * item.get_footprint().estimate_area_m2()
 }
 
@@ -167,7 +168,7 @@ impl<'a, 'b> ScanRanking<'a, 'b> {
                     let levels = &need.levels[candidate.kind_index()];
                     let is_unmapped =
                         |offset: u16| need.weights[usize::from(offset)] > 0.0 && levels[usize::from(offset)] == 0;
-                    let factor = if cells.iter().any(is_unmapped) && is_compact(&candidate.item) {
+                    let factor = if cells.iter().any(is_unmapped) && is_compact(&candidate.item, config.payload_scale) {
                         unmapped_factor
                     } else {
                         1.0
