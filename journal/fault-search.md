@@ -104,7 +104,7 @@ is a defect of the simulated driver; the real store's verification has its own t
 The audit found four of the changes above too loose: those for seeds 108, 3505, 177 and 2944. All are reverted, which failed 58 of
 seeds 0 to 1,499. With [the new relay](relay.md), satellites that first evict what their stations have receipted, and robots that
 relay, 305 of seeds 0 to 29,999 miss a time limit as `cairn check` applies it. The search excuses those only where the scenario overloads the route or the link:
-see [checker.md](../docs/checker.md#overload-in-the-fault-search). That test is sufficient for contention, and is no proof that the deadline
+see [checker.md](../crates/cairn-testbed/src/check/capacity.rs). That test is sufficient for contention, and is no proof that the deadline
 was infeasible; a proof would need a multi-commodity flow under faults that the system cannot foresee.
 All 30,000 then pass, on one build. The fixes below were made against most of the first 27,000.
 

@@ -1,7 +1,19 @@
 #!/usr/bin/env python3
 """Classifies the saved observations that a run of `cairn simulate --trace` has lost, by what their holders could know.
 
-Prints one CSV row per observation. It reads tables only as Cairn writes them. docs/testing.md defines the classes.
+Prints one CSV row per observation. It reads tables only as Cairn writes them.
+
+It lets the news of a station's loss cross every contact of two running nodes whose link is up, at once and in any
+volume, and lets a wipe erase it. A holder is "warned" once that news leaves fewer than two stations with a copy. A
+"route" is a chain of such contacts to a station that is not wiped afterwards. Both err towards blaming the holder,
+except that a station's silence is no news.
+
+The classes, by what happened after the observation's last write at a station:
+
+- warned with a route: a warned holder had a route. warned_holders has the bytes that its contacts offered and sent.
+- warned without a route: holders were warned, and none had a route.
+- restored after a warning: no holder was warned, but one had been before that write.
+- not warned: no holder was warned, nor at any time since the save.
 """
 
 import argparse

@@ -1,4 +1,8 @@
 //! Blocking requests to one object store, each with a timeout. Objects are only ever created, never replaced or deleted.
+//!
+//! A request times out after 15 s, plus 4 s per MB, or up to 64 s per MB on a slow link. A read of a payload times out
+//! only after 15 s without progress. The station answers once it has verified the payload, and the Rust client and the
+//! commands wait for that. On a slow link, give other clients a longer timeout.
 
 use std::fs::File;
 use std::io;

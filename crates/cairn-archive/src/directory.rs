@@ -1,4 +1,6 @@
 //! System calls on an archive that is a directory. Each may block, so only [`crate::bucket::Bucket`] runs them.
+//!
+//! In a directory, a start removes the staging files (`NAME#N`) of killed uploads.
 
 use std::fs::{self, DirEntry, File, ReadDir};
 use std::io::{self, ErrorKind};

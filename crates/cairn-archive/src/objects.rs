@@ -1,6 +1,15 @@
 //! The names of packs and their indexes: `packs/HH/HASH.pack` and `packs/HH/HASH.INDEX_HASH.parquet`.
 //!
 //! Each hash is the BLAKE3 hash of its object in hexadecimal, and `HH` is the start of `HASH`.
+//!
+//! The archive's other objects:
+//!
+//! | Object | Content |
+//! | --- | --- |
+//! | `cairn-archive.json` | `format` (1), the owner's `node` and `fleet`, and a random `id` |
+//! | `cairn-archive.confirmed` | Empty; the operator has confirmed this directory |
+//! | `manifests/NUMBER.HASH.COPY.records` | Each complete manifest that the station has applied. Cairn merges the files of one number. |
+//! | `damaged/HASH` | Empty; that pack was found altered |
 
 use std::collections::HashMap;
 

@@ -7,6 +7,13 @@
 //! | Is refused: authorization, clock, quota, rate or storage class | An outage of this pack, which is retried for ever |
 //!
 //! No result is final. A check indexes every intact record that the store lacks, and a pack that reappears is checked.
+//!
+//! Each verification indexes the intact records that the station lacks. The station also lists the archive for packs
+//! that have appeared or changed: after a start, an outage or damage, and then at growing intervals of up to a day.
+//!
+//! If the whole location fails, the station voids all its receipts, and signs again for what is local. Only a station
+//! without retired streams that can name the packed payloads voids just those. When the location returns, the station
+//! lists it, and signs again for the packs that are still there.
 
 use std::ops::Range;
 use std::time::UNIX_EPOCH;

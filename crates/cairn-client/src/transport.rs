@@ -1,4 +1,8 @@
 //! Sends one request, with its timeout and retries.
+//!
+//! A request times out after 60 s without progress. The client cannot see all progress: socket buffers hide that of an
+//! upload, and a node verifies a payload before it sends it. So while the node answers other requests, a put or a
+//! download gets another 60 s for each 256 KiB, up to 32 times.
 
 use std::convert::Infallible;
 use std::sync::Arc;

@@ -1,5 +1,8 @@
 //! How this node's clock differs from those of its recent peers. The result raises a warning, and makes a station date
 //! its states earlier (invariant I9).
+//!
+//! Both ends of a link send `Clock` when it opens, and when their clocks step. A node that differs by over 2 minutes
+//! from the median of its last 16 peers warns in its status.
 
 use std::collections::VecDeque;
 

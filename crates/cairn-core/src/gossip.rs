@@ -2,6 +2,13 @@
 //!
 //! A sender announces versions and the receiver requests what it lacks, so no node keeps a history per peer.
 //! Stations also push new records to each other at once.
+//!
+//! Incarnations travel first, then the manifest's **root**, which lists its pages, and the pages of members and
+//! revocations, and then all others. A node applies such a page before it handles anything else. It accepts no receipt
+//! or archive summary on a link while the peer has announced one of those records and not yet sent it, or has sent a
+//! station's incarnations record whose key the manifest lacks. A station's comparison on that link waits too. What the
+//! node has dropped for these reasons, or could not verify, it requests again. An incarnations record that it cannot
+//! verify stays in memory, and takes effect together with the manifest that verifies it.
 
 use std::collections::BTreeSet;
 

@@ -3,6 +3,9 @@
 //! *Urgent* messages, such as offers and replies, leave first. *Bulk* messages (forecasts, records, inventories and
 //! headers) and *payloads* then get half of the bytes each, and either takes what the other does not need. The rule uses
 //! no rate, so it holds on a link that is far slower than published.
+//!
+//! The daemon makes one exception: once a robot's first upload has started, the rest of its first demand goes ahead,
+//! because the first download may depend on it.
 
 /// A number of bytes for each of the three lanes.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

@@ -1,4 +1,7 @@
 //! Where this node is and has been, from reported positions and from its captures.
+//!
+//! A capture does not change the position if it is at 0,0, if it is over 1,000 km away and would need over 300 m/s, or
+//! if it was made over an hour before the present position. A reported position of 0,0 is refused.
 
 use cairn_model::fix::{Fix, check_fix, compute_distance_m};
 use cairn_model::grid::Position;

@@ -4,6 +4,10 @@
 //! of their scores, down to its own price and up to the capacity of the pass. It does not know whether the satellite can
 //! supply one. That chance rises with the score, because stations and neighbours have prices too.
 //! journal/intent-progress.md has the measurements behind the constants, and their accuracy.
+//!
+//! `expected_gain` follows from what the robot lacks, the capacity of the pass, its download budget and the stations'
+//! load, and falls during a pass. The robot does not know what each satellite holds, so one pass can bring much more or
+//! less, and later passes are less certain.
 
 use cairn_model::Timestamp;
 use cairn_model::known_coverage::{KnownCoverage, MissingPayload, estimate_ideal_gain};

@@ -2,6 +2,26 @@
 //!
 //! Each field guards its own state. The operations here exist so that no role can do half of one: for example, move a
 //! payload to the cache class without writing that to disk. They return what they changed, and never call a role.
+//!
+//! | Service | Owns |
+//! | --- | --- |
+//! | `inventory` | The reserved, partial, held and deleting payloads; their classes; the capacity; the planner's candidates |
+//! | `admission` | The puts and offers that wait for space; pins. `decide_offer` and `select_victims` only decide. |
+//! | `records` | The newest version of each record, and one `RecordSpec` per kind |
+//! | `durability` | Which receipts are valid, and so what is saved. On a station, also what it may sign, which streams are retired, and whether it is catching up. |
+//! | `clock` | How the node's clock differs from its peers', for a warning |
+//! | `link` | Per peer: the scheduler, the peer's unanswered offers, the exchange of records. On a satellite, also the scheduler of its beam. |
+//! | `delivery` | The demand of each linked robot, what has arrived for it since its plan, and the payloads that demands name |
+//! | `headers` | Which headers of distinct kinds the node has, their exchange on each link, and the claims of completeness |
+//! | `robot_relay` | Which copies robots relay between stations. `relay_order` has the order, which all roles share. |
+//! | `persistence` | What differs from the disk. Each owner encodes its own entries. |
+//! | `location` | The node's position and track |
+//!
+//! | Role | Owns |
+//! | --- | --- |
+//! | `robot` | Aliases of puts, custody of its own observations, leases, the order of its cache, its download budget, the split of half-duplex air time |
+//! | `satellite` | What it carries to the stations, its custody, the eviction tier of what it caches for others |
+//! | `station` | Replication between stations, their terrestrial routes, their states and horizons, relaying through satellites, what satellites already hold, the loading of items from its index |
 
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::clock::is_in_future;

@@ -1,6 +1,19 @@
 //! A header as nodes store and relay it: with its alias and its origin's signature.
 //!
 //! Releases before 0.3.0 also wrote an unsigned arrival time, the *stamp*. It is decoded, and changes no result.
+//!
+//! | Bytes | Field | Values |
+//! | --- | --- | --- |
+//! | 1 | format | `0xE1` |
+//! | 8 | alias stream | the origin's node number in the top 16 bits |
+//! | 4 | alias sequence | below 2²⁴ |
+//! | 64 | signature | the origin's Ed25519 signature of the 13 bytes above followed by the id |
+//! | 1 or 9 | stamp | `0x00`. Releases before 0.3.0 also wrote `0x01` and an arrival time. |
+//! | rest | header | its original bytes |
+//!
+//! Control records sign a different first byte (`0xC1`), so neither signature can pass as the other. A receiver checks
+//! that the stream's node is named `source`, that it signed, and that the radius suits the fleet. The stamp is not
+//! signed, and is ignored.
 
 use bytes::{Buf, BufMut, Bytes};
 

@@ -1,6 +1,21 @@
 //! The frame that precedes the payload bytes of each transfer on the wire.
 //!
 //! A receiver reads [`FRAME_PREFIX_BYTES`], then [`Frame::get_body_bytes`] more, then `range.len()` payload bytes.
+//!
+//! A *chunk* is 65,536 bytes; a payload's last may be shorter.
+//!
+//! | Bytes | Field | Values |
+//! | --- | --- | --- |
+//! | 1 | format | `0xF1` |
+//! | 3 | length of the fields below | up to 514 KiB |
+//! | 1 | class | 0 archive, 1 replication, 2 delivery, 3 spare; any other is read as spare |
+//! | 2, 2 | first chunk, end chunk | a non-empty, half-open range |
+//! | 2 + n | envelope | up to 1,496 bytes |
+//! | rest | chunk table | 32 bytes per chunk of the whole payload; empty if it has one chunk |
+//!
+//! The table holds each chunk's chaining value in the BLAKE3 tree. The receiver merges them, compares the root with the
+//! payload hash, and then verifies each chunk before writing it. A typical frame has 175 bytes, plus 0.05% of the
+//! payload.
 
 use bytes::{Buf, BufMut, Bytes, TryGetError};
 

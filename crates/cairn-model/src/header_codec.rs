@@ -1,4 +1,4 @@
-//! The compact encoding of a batch of headers. docs/formats.md says what a group's signature covers.
+//! The compact encoding of a batch of headers.
 //!
 //! A batch is a list of blocks. In a block, the headers of one kind and one zone form a *part* of delta-coded rows. The
 //! origin signs the hashes of several parts at once, as a *group*. A relay sends the parts that its peer needs, and
@@ -22,6 +22,9 @@
 //!
 //! Two fields of their own have bytes 2 to 7 of each id, and each footprint: Δ of twice
 //! `lat` plus 1 for an outline, Δ `lon`, the radius as above, and any outline as in a header.
+//!
+//! In a **group**, the origin signs `0xB1`, the stream, the block's index and each part's BLAKE3 hash, which covers the
+//! kind's name and the rows. A correction of a kind that the manifest lacks travels as its envelope.
 
 mod footprint_rows;
 mod header_rows;

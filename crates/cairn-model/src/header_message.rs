@@ -1,4 +1,4 @@
-//! The messages by which headers travel without their payloads. docs/headers.md describes the exchange.
+//! The messages by which headers travel without their payloads.
 
 use bytes::Bytes;
 

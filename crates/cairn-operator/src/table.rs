@@ -2,6 +2,15 @@
 //!
 //! The reader takes files as spreadsheets and editors save them: gzip, a byte order mark, any of four separators, title
 //! rows above the header, columns in any order and letter case, extra columns, and empty rows.
+//!
+//! Numbers may have a decimal comma or digit groups. One that could have either, such as `"3,600"` or `3.600`, is read
+//! as a decimal only if its mark is the separator's usual one (a comma between semicolons, and otherwise a point), and
+//! the table's other numbers, such as `0.01`, use that mark only for decimals. Otherwise it is refused. Cairn writes
+//! 720.125 as `720.1250`.
+//!
+//! Also refused are a table of contacts of which most last under a second, a title that has the form of a data row, an
+//! unclosed quote in any column, a column in percent, and one that resembles a missing optional column, such as
+//! `latencyMs`. An error names the file, line, column and value.
 
 mod digit_groups;
 mod field;

@@ -2,6 +2,10 @@
 //!
 //! The second is the footprint in use, plus the available bytes, minus a margin for the index and minus the bytes that
 //! admitted writes have yet to write. It therefore stays constant while the store itself writes and deletes.
+//!
+//! If the file system has less room than the quota, that room, less half of the reserve, is `storage.capacity_bytes`.
+//! The node evicts cache to fit, warns when under a tenth is free, and says `full` when custody fills it. A limit that
+//! the file system does not report, such as a user's quota, counts for a minute after a failed write.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};

@@ -1,4 +1,27 @@
 //! A locked data directory, and its small files: the generation and the reserved space.
+//!
+//! | Path | Content |
+//! | --- | --- |
+//! | `store.json`, `store.copy.json` | `format` (2), the node's name and role, a random `nonce`, and a `checksum`. A start upgrades format 1, which has no copy and no checksums. |
+//! | `owner.json` | The node, role and nonce, the hash of the fleet's CA certificate, and a checksum. The first start writes it, and later ones restore `store.json` from it. |
+//! | `superseded.records` | Only after a manifest from an old backup has arrived: the earlier pages that the node still applies. The copy of the manifest that outlasts a disk, `received.records`, is in the bundle. |
+//! | `complete.records` | The last complete manifest, for a start while the next one has arrived in part |
+//! | `archive.json` | On a station with object storage: which archive it has claimed. The bundle has a copy. |
+//! | `addresses.json`, `linked-addresses.json` | For each peer's host name: the last answer, and the address that last gave a link |
+//! | `first-contacts.json` | On a station: when each node's first planned contact began, in Unix milliseconds, for the alerts |
+//! | `replication-lag` | On a station: the unreplicated observations of a scrape, and its time |
+//! | `archive-loss-declared` | Empty. Exists from `cairn archive declare-lost` until that has taken effect. |
+//! | `scrub-time` | The time, in Unix milliseconds, up to which the scrub has done its share. It makes up for the time that the node was off. |
+//! | `segments/NNNNNNNN` | Records. Address `a` is byte `a mod 2³⁴` of segment `a div 2³⁴`. The files are sparse, and a record may span two. |
+//! | `index.sqlite`, `-wal`, `-shm` | The index and the node's control records. The schema is the result of the migrations in `crates/cairn-store/src/index/migrations`, and `user_version` counts those applied. The last 16 bytes of each page are its checksum (`index/page_checksum.rs`). |
+//! | `generation` | A lower bound of the index's commit counter (8 bytes); the number of segments and its complement (4 each); a lower bound of the allocated size of the whole local records and its complement (8 each). An index below the counter has lost commits, and is rebuilt. A running node locks this file, `store.json` and the directory. |
+//! | `ballast` | Up to 4 MiB of reserved blocks, released to the index when the disk is full. |
+//! | `cache-freed` | Empty. The index may list cached records that were freed on a full disk; the next start removes their rows. |
+//! | `rebuild` | Exists during an index rebuild, with what was salvaged from the old index. |
+//! | `unreadable-index` | Empty. Exists from a failed read of the index until a start succeeds; its modification time dates the first failure. |
+//! | `quarantine/` | `STREAM-SEQUENCE`: a damaged record. `unidentified-ADDRESS-RANDOM`: bytes whose record head is destroyed. `control-records-lost` and `records-missing`: empty markers. |
+//!
+//! On Btrfs, new files of the index are not copy-on-write, so that they work on a full disk. A snapshot suspends that.
 
 use std::fs::{self, File};
 use std::io::{self, Write};

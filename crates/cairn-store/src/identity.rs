@@ -2,6 +2,10 @@
 //!
 //! The file has a checksum and a copy, and a start restores either from the other. `store.json` is rewritten in place,
 //! because a rename would leave its lock on the old file; the copy is synced first.
+//!
+//! After the first start, copying the bundle over it again changes neither the directory's owner nor its lock. Releases
+//! up to 0.3.0 recorded the fleet only in the index, so a station or satellite cannot tell the fleet of such a
+//! directory whose index is lost.
 
 use std::fs::{self, File, TryLockError};
 use std::io;

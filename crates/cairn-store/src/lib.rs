@@ -1,12 +1,15 @@
 //! Durable payloads and index of a Cairn node: the real side of [`cairn_model::storage`].
 //!
-//! Payloads are self-describing records in sparse segment files, and SQLite indexes them; docs/formats.md gives the
+//! Payloads are self-describing records in sparse segment files, and SQLite indexes them; `directory` has the
 //! layout. An archive can move records to `packs` in an object store; both tiers are a `PayloadStore`.
 //!
 //! Callers read and write on their own threads. The store's one thread syncs all finished writes as a group,
 //! commits them together with any pending transactions, and runs their callbacks in the order of submission.
 //!
 //! Every method that returns a `Result` may block on the disk. Callbacks must not call those methods.
+//!
+//! Every read that decides whether to adopt or free a record, or to acknowledge a repeated put, bypasses the page
+//! cache.
 
 mod area_scan;
 mod binding;

@@ -8,6 +8,17 @@
 //! 5. Intact records in the quarantine are adopted (`quarantined`).
 //!
 //! Rebuilding a damaged index is the same procedure, starting from an empty index and the `salvage` of the old one.
+//!
+//! | Event | Result |
+//! | --- | --- |
+//! | A start cannot examine a listed segment file | It fails, and names the file. Check the file system, or move the file away. |
+//! | A write would go to a segment file that has appeared since the start | It fails. The node restarts and rebuilds its index. |
+//! | `store.json` or its copy is damaged | The start restores it from the other. If both are, run `cairn repair`. |
+//! | One wrong bit in a page of the index | Reads correct it, and log a warning. |
+//!
+//! When the index is rebuilt: A station's newest 256 MiB of pending headers survive if their pages are intact. So do
+//! control records; otherwise the status warns. It also warns, until you delete `quarantine/records-missing`, if the
+//! segments may lack records that the old index cannot name.
 
 mod gaps;
 mod probe;

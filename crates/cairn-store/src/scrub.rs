@@ -1,4 +1,10 @@
 //! The scrub, which reads every payload from the disk in turn to find damage before a client or a peer does, and the report of damage.
+//!
+//! A read error may pass, so the node reads the payload again at growing intervals, and at each start. Until then:
+//!
+//! - A sole copy stays listed. A header of over about 300 bytes is not in the index, and so is unreadable too. An
+//!   answer then leaves the observation out and has no `complete_through` for its kind, and a listing is partial.
+//! - Any other copy counts as lost, and a peer may replace it.
 
 use std::sync::atomic::Ordering;
 

@@ -1,6 +1,10 @@
 //! The order in which cached payloads are evicted, and how many of them one eviction takes.
 //!
 //! A role supplies each payload's score and [`Tier`]. Eviction takes lower tiers first, and lower scores within a tier.
+//!
+//! A full node takes ordinary cache first, then a robot's own recent observations that only two stations are known to
+//! hold, and the copies that a satellite carries for robots and stations, and last the payloads that a recent query
+//! listed.
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};

@@ -10,6 +10,16 @@
 //! - It waits for [missing payloads](super::missing), which include all that it lacked at the end of that comparison.
 //!
 //! Ordinary replication lag is none of these.
+//!
+//! | Cause | It ends when |
+//! | --- | --- |
+//! | Any start, on the same disk or on a new or restored one | It has compared state with every other unrevoked station, directly, through satellites or through robots that carry receipts, and holds what it lacked then. A station whose receipts are void counts only once it has indexed its packs, and has signed again for all that this one has not receipted. |
+//! | A peer has a certificate of the fleet but is not in the manifest, which may therefore be old. One that shows that it has never been in service does not count. | The manifest lists the peer and, if that is a station, they have compared state. It also ends if you run `fleet publish` at this station with a manifest that lacks the peer. |
+//! | A station is readmitted that was revoked during the comparison after the start | It has compared state with that station. |
+//! | Any start with an archive, also during an outage | It has listed the archive completely and indexed the packs that it lacked, or an operator declares them lost. |
+//! | Another station is restoring retired streams to it | That station has finished. |
+//! | Corrupt payloads, payloads refused for lack of space, or payloads that it could not write | It holds them. |
+//! | Its writes fail or have blocked for 3 minutes, and receipts list payloads that it lacks, or a peer is sending some. An idle station notices that within 5 more minutes. | It holds them. |
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};

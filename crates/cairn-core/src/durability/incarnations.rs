@@ -2,6 +2,21 @@
 //!
 //! The record stays below 9 KB through any number of restarts and losses. Leaving an incarnation out of it voids that
 //! incarnation's receipts, which is always safe: their holders ask for new ones.
+//!
+//! A station picks a new incarnation at every start and every detected loss. The record says which signing rounds its
+//! present disk backs.
+//!
+//! | Event | Receipts that become void |
+//! | --- | --- |
+//! | A start | Those of rounds that the disk does not have, which exist only after a rollback |
+//! | The loss of up to about 400 payloads | Earlier receipts, for those payloads only |
+//! | A larger loss, or a start on an empty disk | All |
+//!
+//! A clock may be wrong, so each incarnations record names the records that it replaces. If neither of two records
+//! replaces the other, nodes count only the receipts that both allow, until the station replaces both.
+//!
+//! A record names the last 1,024 that other nodes may have received. An older one conflicts with it, because it could
+//! as well come from a restored backup with a slow clock. The journal (journal/record-order.md) has the alternatives.
 
 use cairn_model::alias::{AliasSet, StreamId};
 use cairn_model::claim::{Ancestry, DiskHistory, EarlierIncarnation, Incarnations, Receipt, SigningRound};

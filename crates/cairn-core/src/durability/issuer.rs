@@ -2,6 +2,8 @@
 //!
 //! Receipts are signed in rounds. A round is written to the disk before any of its receipts is published, so that the
 //! next start can state the last round that the disk backs. Its states are `Idle`, `Signed` and `Committing`.
+//!
+//! A round follows every few seconds in a small fleet, and every 2 minutes in a large one.
 
 use std::collections::BTreeSet;
 

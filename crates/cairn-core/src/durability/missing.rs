@@ -1,5 +1,8 @@
 //! The payloads that a station knows to exist and lacks: those it has lost or refused, and those that receipts listed
 //! when it compared state. No receipt may list them any more, so the station persists them until it holds them.
+//!
+//! If no station has had a receipt for a missing observation for a cycle, the station stops waiting for it, but keeps
+//! it in `missing_count`, also through restarts.
 
 use std::collections::BTreeSet;
 

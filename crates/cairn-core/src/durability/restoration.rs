@@ -10,6 +10,11 @@
 //! The next page normally waits for the receipts of the previous one. Through satellites that takes cycles, so pages
 //! are then read ahead, up to a *window* of what the station's links can carry in a round trip. Overdue streams,
 //! which the station never had, do not count towards it: relaying must see them all to send the earliest deadlines first.
+//!
+//! Retired streams return in pages of 4,096. Over a terrestrial link, each page waits for the receipts of the previous
+//! one. For a running station that needs relaying, the others load all that it has missed at once, and as much of what
+//! it has lost as its planned contacts carry in eight cycles. They stop at 131,072 streams in memory, and load the rest
+//! as receipts arrive.
 
 use std::collections::BTreeMap;
 

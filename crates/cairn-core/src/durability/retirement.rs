@@ -8,6 +8,8 @@
 //!
 //! Each station decides alone. A message that names a stream which is not live waits for a lookup of that row, and the
 //! result is cached for two cycles.
+//!
+//! Saved streams wait four cycles for such a station, and the oldest 4,096 keep waiting.
 
 use std::collections::BTreeSet;
 

@@ -16,6 +16,20 @@
 //! Whenever a node omits a header for its age, `since` rises to its capture time. One that it deletes for lack of space,
 //! or has yet to send, is a [`Gap`], which does the same for its ground alone. When the terms of a claim change, by an
 //! undone retraction or a step back of the clock, the node withdraws it.
+//!
+//! | Event | Effect |
+//! | --- | --- |
+//! | No station is in reach, or its writes fail or block | `complete_through` stops advancing. |
+//! | A sender omits a header for its age | `complete_since` rises to its capture time, for its kind |
+//! | The sender's clock is ahead of the receiver's | `complete_through` falls by the difference. |
+//! | The receiver's manifest is older, or differs in retractions, areas or distinct kinds | No claim crosses the link until the manifests agree. A station that starts with only some of a manifest's members, settings or retractions makes none until it has caught up, or `fleet publish` brings the rest. A kind that becomes distinct needs a new claim. |
+//! | Two copies of the operator's directory have given one index to different kinds | Nodes that disagree exchange no headers until a pull and a publication. One whose indexes then change drops its claim, and fetches those kinds' headers again. |
+//! | A retraction is undone, a satellite pauses for over 3 minutes, or a robot's or satellite's clock steps back by over 10 s | The node has no claim until it gets a new one. On a robot, a step to a date before 2025 does not count. |
+//!
+//! If the clocks of the station and of every node on a claim's path are ahead together, `complete_through` is too late
+//! by that lead until the robot's clock is corrected. A robot or satellite misses the correction if it is switched off
+//! for longer than the lead, less 2 minutes. So does a robot that is suspended or cannot write, and a satellite that is
+//! paused for the lead, or up to 3 minutes more.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -3,6 +3,9 @@
 //! A robot's other ground gives way before the ground that it is on or enters next. Beyond that, the source that uses
 //! most gives way first (invariant I11). A source whose headers of that ground have not fitted counts as other ground, so
 //! a robot that puts observations in a loop displaces at most its share of the other robots' headers.
+//!
+//! The headers of ground that the node no longer asks for go first. A robot's other ground keeps a sixteenth of the
+//! table. A robot or satellite declines what it has deleted until it has space again.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};

@@ -2,6 +2,8 @@
 //!
 //! Between links, a robot collects its headers until the next one. During a pass it collects them for up to
 //! [`GROUP_PERIOD_MS`], and sends the last ones before the pass ends. On any other link they leave at once.
+//!
+//! Those of hazards and corrections always leave at once.
 
 use std::collections::BTreeMap;
 

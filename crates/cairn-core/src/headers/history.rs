@@ -1,4 +1,11 @@
 //! What a robot's demand says of history: the tiles for which it asks for headers of any age, and which of those it has.
+//!
+//! The demand lists what the robot has, so each part crosses the uplink only a few times. After a robot's restart, that
+//! trip is needed again.
+//!
+//! While payloads wait, history takes at most a tenth of a station's uplink (`header_history_share`), the shortest
+//! first. A demand names up to about 21,000 km²: the areas that the robot is in, then its intents by `expected_at`.
+//! Ground beyond that takes turns.
 
 use std::collections::{BTreeSet, VecDeque};
 

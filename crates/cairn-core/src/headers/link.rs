@@ -1,4 +1,6 @@
 //! The exchange of headers on one open link: requests, batches and claims in both directions.
+//!
+//! A robot also relays other robots' headers, in up to 0.8% of a pass (`header_relay_share`).
 
 use std::borrow::Cow;
 use std::collections::VecDeque;

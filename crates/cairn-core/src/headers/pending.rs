@@ -4,6 +4,10 @@
 //! Stations publish their lists to each other, so a list outlasts the disk of any one. An unretracted, listed header that
 //! the table lacks is a *gap*: the station requests it at any age, and claims no history for its ground. An alias leaves
 //! the list only when the station holds its payload.
+//!
+//! *Old* means past half of the retention. A gap counts for every kind. The gap ends when the header arrives from any
+//! peer, within 30 s of its payload's arrival, or when `cairn fleet retract --source` covers the whole period. A
+//! summary names up to 512 KiB of a list. The ground of the unretracted rest is a gap on every other station.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -1,4 +1,16 @@
 //! The ground whose headers a node requests.
+//!
+//! A robot asks for these:
+//!
+//! | Ground | Ages | Stops when the download budget is used up |
+//! | --- | --- | --- |
+//! | Its intents, and the areas that it is in | Up to the kind's `max_history_s`; a correction at any age | No |
+//! | The two areas that it is likeliest to enter without notice | The same | Yes |
+//! | Its 4 likeliest areas (`header_area_count`), and everything within 5 km (`header_radius_m`) | Up to the kind's `max_age_s`; for a correction, the longest of any kind | Yes |
+//!
+//! If no station has been heard of for three cycles, or satellites keep too few headers, robots relay for each other,
+//! and the last row grows to all predicted areas and 80 km. A correction's header goes to every robot within about 100
+//! km, and to those that ask for what it corrects.
 
 use cairn_model::gap::{Bounds, cover_tiles};
 use cairn_model::grid::{Position, Resolution, Tile};

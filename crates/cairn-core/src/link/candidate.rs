@@ -1,4 +1,12 @@
 //! What a producer hands to the scheduler of a link.
+//!
+//! | Family | Class | Producers | Gain in the score |
+//! | --- | --- | --- | --- |
+//! | Archive | `archive` | `robot/uploads.rs`, `satellite/carrier.rs`, `station/replication.rs` | Value to the fleet, plus a term that grows with age |
+//! | Replicate | `replication`, `spare` | `station/relay/`, `robot_relay.rs`, `relay_order.rs` | The same. A station that loads a satellite instead counts the added chance of arriving in time, and a robot's relay uploads have a small score that depends on age and earlier relays. |
+//! | Deliver | `delivery`, `requested` | `delivery/ranking.rs`, `station/placement.rs`, `station/redundant.rs`, `satellite/crosslink.rs` | What it adds for the robots that may need it |
+//!
+//! The second upload of a last copy scores zero, so that it follows all first uploads.
 
 use std::sync::Arc;
 

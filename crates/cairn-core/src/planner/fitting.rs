@@ -4,6 +4,8 @@
 //! exceed the hard limit too, each large one is cut to a window of its tiles, and the windows move on every two cycles:
 //! long enough for a station to stage a window's observations and for a satellite to deliver them. The weightiest
 //! target is cut only if it needs over a quarter of the limit, so that later intents never crowd out the next one.
+//!
+//! The hard limit is 512 KB of a demand, 5 s of link time and about 1.4 million cells.
 
 use std::sync::Arc;
 

@@ -1,4 +1,23 @@
 //! The score of a copy: `(expected gain + archive term) / size_bytes`.
+//!
+//! A *target* is ground that a robot may enter. Its **weight** is the expected number of entries that only this copy
+//! would serve, so it is lower for a distant entry. Because recall is a share, it is also lower in an area that has
+//! much value. These adjustments apply:
+//!
+//! - The gain of a **hazard** counts five times, so that a large hazard does not lose to small notes. A hazard is an
+//!   observation of a distinct kind whose weight times importance is at least 0.6 of the largest weight.
+//! - An unsaved observation gets an **archive term** that grows with its age, so that observations without gain leave
+//!   oldest first.
+//! - A scan that a correction supersedes has no value, and makes no other redundant. A node notices that within about a
+//!   second.
+//! - A **redundant** payload, such as a second thaw hole in one cell, keeps a small score in an area that a robot has
+//!   declared or is in.
+//! - So does a scan that others beat in every cell, if it is the best on some declared ground.
+//! - In a robot's own pass, a compact scan of declared ground that it has no scan of, such as a terrain tile, counts
+//!   like a hazard.
+//!
+//! A **price** is the lowest score for which a node spends a scarce resource. On a station's uplink, it is the lowest
+//! score that fits in the contact. On a full robot without an intent, it is the score of what the robot evicts.
 
 use cairn_model::Timestamp;
 use cairn_model::item::Item;

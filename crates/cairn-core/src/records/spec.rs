@@ -1,4 +1,27 @@
 //! The rules of each kind of record: who may write it, how fast it spreads, whether it is stored, and how long it lasts.
+//!
+//! | Record | Path | Content |
+//! | --- | --- | --- |
+//! | Incarnations | Station to all, first | Which of the station's receipts count |
+//! | Receipt | Station to stations, the origin and its carriers | Everything of one stream that the station has synced |
+//! | Demand | Robot to its peer and stations | The ground that the robot may enter, and what it holds there |
+//! | Lease | Satellite to robot | The uploads that it still carries after meeting a station |
+//! | Booking | Station or satellite to stations | What a satellite holds, and for whom |
+//! | Archive summary | Station to stations | How many observations it has retired, whether it has yet to sign again after a loss or an outage, which stations have receipted what it cannot sign, whether it has an outage that is too large to name, and its old or deleted pending headers |
+//! | State | Station to stations | What it holds |
+//! | Relay request | Station to all | The stations that need relaying |
+//! | Upload request | Station to all | The station's intents |
+//! | Activity | Station to robot | The visits and value of nearby areas, the fleet's prediction model, and the price of the station's uplink |
+//! | Operator | Operator to the nodes concerned | Parts of the manifest and the plan |
+//! | Health | Every node to stations | Backlog, storage and position |
+//!
+//! A version is the author's time in milliseconds, or the previous version plus one if that is higher. Receipts,
+//! incarnations and archive summaries append 16 random bits. A node that receives its own record in a higher version
+//! publishes a still higher one. Leases and bookings more than three cycles from the receiver's clock are refused, and
+//! a demand is dropped after 24 cycles. A robot or satellite keeps an archive summary no longer than the receipts that
+//! came with it.
+//!
+//! Between two pages of the manifest with one version, except areas, the first four bytes of the signature decide.
 
 use cairn_model::Timestamp;
 use cairn_model::fleet::{NodeId, Role};

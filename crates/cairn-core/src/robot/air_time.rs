@@ -1,6 +1,10 @@
 //! Dividing a robot's air time between its uploads, its downloads on a half-duplex link, and copies for its neighbours.
 //!
 //! Uploads have the air time unless another transfer scores above the price that [`UploadAllowance`] sets.
+//!
+//! On a half-duplex link, one end divides the air time between the directions, and tells its peer with `AirTime`. That
+//! end is the robot, if there is one. Two robots have equal shares, unless one is stranded, or only one has relays:
+//! that one takes 85%.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -4,6 +4,8 @@
 //! neighbour. Both add to a debt, which is the backlog that the robot would not have without them. So the debt never
 //! exceeds the real backlog, and air time that uploads do not need repays it. The debt may reach a share of what the
 //! robot has uploaded. The less of that allowance is left, the higher a transfer must score.
+//!
+//! That share is 11% for downloads on a half-duplex link, and 2% for the neighbours' copies.
 
 /// A robot that would keep up without the debt owes at most this fraction of its capacity.
 const CAPACITY_DIVISOR: f64 = 16.0;

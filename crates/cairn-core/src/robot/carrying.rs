@@ -4,6 +4,18 @@
 //! A robot that is not stranded says so with a `Hello`. A stranded peer then sends it unsaved observations in the archive
 //! class. This *carrier* caches them, uploads them with its own, most valuable first, and asks for their receipts,
 //! which it announces at the next encounter. The origin keeps custody throughout. See journal/stranded-robots.md.
+//!
+//! The origin sends a part to each carrier in range. The larger its backlog, the less it downloads from them. A robot
+//! that is not stranded hands over its copies at risk in the same way.
+//!
+//! - The peer keeps them as cache, and evicts them for its own captures. Once they fill a quarter of its store, it
+//!   takes only what it has already granted.
+//! - It uploads them with its own, by value. Once custody fills a sixteenth of its store, they get only the air time
+//!   that its own leave.
+//! - It fetches their receipts, and hands those over at the next encounter.
+//! - The origin keeps custody until it has two receipts. After 3 cycles it offers an observation again to the same
+//!   peer, and to others once it has nothing else; 16 cycles after that peer first took it, to any. It uploads it at
+//!   once if its own link returns.
 
 use std::collections::BTreeMap;
 

@@ -6,6 +6,9 @@
 //! The price is soft: the robot states it in its demand, and is offered nothing that scores less. It rises when the robot
 //! has spent more than the elapsed share of its budgets, and as the day's remainder shrinks. It saves bytes for the
 //! day's later areas, so while the budget has a *surplus* beyond their need, declared areas have no price.
+//!
+//! The correction of a clock's step back does not renew the budget, but a step forward to a new day does. A pass that
+//! spans midnight counts for both days. Payloads that an intent names by id have no price.
 
 use cairn_model::Timestamp;
 use cairn_model::record_body::StoredDownloads;

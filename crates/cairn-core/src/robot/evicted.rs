@@ -1,4 +1,7 @@
 //! The payloads that a robot with intents has evicted. It declines them while it would only evict them again.
+//!
+//! A nearly full robot with an intent declines what it has evicted, until its intents change, an entry is near, or it
+//! has space again beside what its captures need. Payloads that an intent names by id return as soon as they fit.
 
 use std::sync::Arc;
 

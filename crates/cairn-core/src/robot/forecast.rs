@@ -1,4 +1,11 @@
 //! A robot's targets, from its intents and its prediction, and the demand that it publishes from them.
+//!
+//! The targets are the intents, the area that the robot is in, and its 48 likeliest other areas. An intent's target
+//! includes about 200 m around its ground, because a footprint can reach into the ground without covering a cell there.
+//! Each target has the probability and time of the entry, and the best value on board per cell and kind.
+//!
+//! With a half-duplex link or a download budget, a robot leaves the downloads for a distant entry to a later pass, when
+//! its prediction is better.
 
 use cairn_model::fleet::NodeId;
 use cairn_model::record_body::{Activity, Demand};

@@ -3,6 +3,14 @@
 //! A satellite's plan has only its own contacts, so each states its coming passes on its crosslinks. Its neighbours rank
 //! their caches for those robots as a station does. The satellites of one plane follow each other over the same robots, so
 //! what these need moves back along the plane and stays above them. See journal/crosslinks.md.
+//!
+//! A copy crosses for one of three purposes:
+//!
+//! | Purpose | What crosses |
+//! | --- | --- |
+//! | A save | Custody, while the peer reaches a station no later |
+//! | A robot's pass in the next half cycle | What adds most for those robots, up to the volume of their passes |
+//! | A deadline | Needed copies, in spare air time |
 
 use std::collections::BTreeMap;
 

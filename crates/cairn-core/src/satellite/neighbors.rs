@@ -1,4 +1,6 @@
 //! Telling the robots under a satellite what the others lack. [`crate::planner::neighbors`] has the reasons.
+//!
+//! Up to eight linked neighbours are told. This needs full-duplex links, but no station.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,9 @@
 //! The eviction tier of each payload that a satellite caches for others.
+//!
+//! A full satellite evicts partial copies first, and then needed copies: the young, the large, and those whose station
+//! it meets last. It protects none for a station that reports no space for it, or that has been silent for 8 cycles in
+//! which the plan should have brought news. An offered copy displaces those that rank clearly lower, prefetch displaces
+//! none, and custody any. While the satellite knows of a loss, those with at most two receipts go last.
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};

@@ -6,6 +6,15 @@
 //! robots can add to it. Another link becomes *slow* once it has a backlog.
 //! The station treats a slow link as a dead one that happens to carry some data:
 //! satellites and neighbours relay around it. See journal/backpressure.md.
+//!
+//! Either takes effect once over a quarter of a cycle of data waits.
+//!
+//! | Link | The station | Why |
+//! | --- | --- | --- |
+//! | Ample | *Paces* satellites: it leaves their offers unanswered for up to 12 s, unless some robot is nearly full of custody. | After a long outage, it would otherwise save more than it can replicate in two cycles. |
+//! | Any other | Treats it as *slow* until it has nearly drained. It accepts everything, and relays as if the link were down. If all its links are slow, each first carries different unsaved observations. | A slow link is then never worse than none. |
+//!
+//! Other routes deliver most of a slow link's backlog, so its receiver lists its new payloads in `Stored`.
 
 use std::collections::BTreeMap;
 

@@ -4,6 +4,15 @@
 //! has the header of everything that it lists. Its *horizon* is its time, plus the delay that the plan explains. A station
 //! is *unheard* after the horizon of its newest counted state, and a claim ends at the latest time at which at most
 //! `max_unheard_stations` are unheard. Horizons are not stored, so a start leaves every other station unheard.
+//!
+//! | Situation | Effect |
+//! | --- | --- |
+//! | Another station has a later manifest | That one is unheard until this one has every page. |
+//! | Another station runs 0.4.0 | Its receipts stand for its state. Without a direct link, they count every 10 minutes. |
+//! | It lacks headers older than the retention, as after a new disk or a long absence | Its claims say `lacks_history`. It fetches those headers over terrestrial links ahead of their payloads, while both tables are under half full. Otherwise it waits for the payloads. A satellite prefers another claim that is up to two cycles older. |
+//!
+//! A station publishes its state every 10 to 60 s. The plan's delay is at most 8 cycles. A claim ends up to two states
+//! earlier if fewer stations were unheard then.
 
 #[cfg(test)]
 mod tests;

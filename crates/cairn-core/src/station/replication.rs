@@ -1,5 +1,8 @@
 //! Replication over links between stations. The station at which an item enters pushes it to its neighbours, and a
 //! comparison of digests repairs whatever that misses.
+//!
+//! The comparison runs every half cycle. After an outage or a wipe, all neighbours send what their peer lacks before
+//! anything newer, each in its own order.
 
 use bytes::Bytes;
 use cairn_model::Timestamp;

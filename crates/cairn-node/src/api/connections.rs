@@ -2,6 +2,10 @@
 //!
 //! No client is slowed or refused for what another one holds. When a bound is reached, the connection that makes the
 //! least use of its share is closed: one without a token, an idle one, or the one that transfers most slowly.
+//!
+//! When the node runs short of connections, request memory or storage, it closes the idlest or slowest connection. JSON
+//! in transit may take 64 MiB, and chunked puts and evicted downloads 256 MiB (or twice `max_payload_bytes`). A
+//! connection also closes after 120 idle seconds.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

@@ -3,6 +3,9 @@
 //! The requested chunks are verified before the response starts. A small response is then sent from memory, so that no
 //! eviction can interrupt it. A large one, or any while slow clients hold that memory, is read and verified again in
 //! blocks as the client takes them.
+//!
+//! A put that evicts a payload during its download waits up to 3 s, while the node copies the rest to a file in its
+//! `TMPDIR`. If that or any read fails, the connection closes short of `Content-Length`.
 
 mod streamed;
 

@@ -24,7 +24,7 @@ const BLOCK_BYTES: usize = 256 << 10;
 
 /// Import a signed observation into a station
 ///
-/// The body is the frame of the whole payload (docs/formats.md), followed by the payload. The station verifies the
+/// The body is the frame of the whole payload (`cairn_model::frame`), followed by the payload. The station verifies the
 /// origin's signature and every chunk, as on a link. Status 409: this node is not a station. Status 507: it is full.
 #[utoipa::path(post, path = "/v1/admin/observations",
     request_body(content = Payload, content_type = "application/octet-stream"),

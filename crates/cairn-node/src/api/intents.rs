@@ -1,4 +1,6 @@
 //! Intents, and a robot's position.
+//!
+//! A route with `times` is split into up to 16 legs of at least 30 minutes, whatever `expected_at` is.
 
 use std::sync::Arc;
 

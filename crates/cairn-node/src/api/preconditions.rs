@@ -1,4 +1,7 @@
 //! Conditional writes, which the API does not support. Performing one would break its condition without a word.
+//!
+//! The node refuses `If-Match` on a write, `If-None-Match` on a PUT or DELETE, and on any request `Content-Range` or a
+//! `Transfer-Encoding` other than `chunked`.
 
 use axum::extract::Request;
 use axum::http::Method;

@@ -1,7 +1,13 @@
 //! The datagrams with which nodes find out whether a link is up, for 1/40 of the bytes of a dial.
 //!
 //! None is authenticated, so none can cause more than one datagram of its own size to an address that has not proved that
-//! it listens. They are too short for QUIC packets, so quinn drops them. docs/transport.md has their layout.
+//! it listens. They are too short for QUIC packets, so quinn drops them.
+//!
+//! | Datagram | Bytes |
+//! | --- | --- |
+//! | Beacon | `0C 01`, the sender's node index (2, big-endian) |
+//! | Probe | `0C 02`, the node index, the low four bytes of the fleet's creation time in milliseconds, a cookie (8) |
+//! | Echo | `0C 03`, the node index, the last 12 bytes of the probe |
 
 use std::net::{IpAddr, SocketAddr};
 

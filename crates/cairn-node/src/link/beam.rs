@@ -2,6 +2,9 @@
 //!
 //! It is one token bucket. Handshakes, ACKs and retransmissions take their bytes first, and wait while it is empty. Once per
 //! tick, the core's [`BeamDivider`] gives the rest to the links' lanes.
+//!
+//! A link that has carried its contact's rate may save 2 s of it, and spend that at the rate of the whole carrier. A
+//! plan that changes the beam reopens its links.
 
 use std::time::{Duration, Instant};
 

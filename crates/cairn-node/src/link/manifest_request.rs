@@ -6,6 +6,9 @@
 //!
 //! A bundle has a page that lists its node from the moment of the enrolment, so an unlisted peer must also show that it is in
 //! service: its entry is published, or it holds an incarnations record of a listed station, which only a link can have brought.
+//!
+//! A peer is asked at most every 20 s. A station is catching up after such a request has failed. A node goes on sending
+//! beacons to a revoked satellite, station or planned peer. If one answers, the node dials it only to request its page.
 
 use std::collections::HashMap;
 use std::sync::Arc;

@@ -6,6 +6,10 @@
 //!
 //! The bulk message that follows an opening demand is the whole demand, on which the peer's first payload may depend. Until it
 //! has left, the payload lane gets only what starts the link's first transfer.
+//!
+//! Urgent and bulk messages share one stream of frames. A frame starts with four bytes, big-endian: its length, with
+//! bit 31 set for a fragment of a bulk message, or bit 30 for the last fragment. An urgent message can thus interrupt a
+//! long record.
 
 use std::collections::VecDeque;
 

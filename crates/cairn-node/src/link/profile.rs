@@ -3,6 +3,19 @@
 //!
 //! All rates and durations here are in real time. On an accelerated clock, durations shrink with the speed down to a
 //! floor that covers the scheduling delays of a busy machine.
+//!
+//! Within 10 minutes of a planned contact, a sender holds all its wire bytes to the published rate, or to 64 kbit/s if
+//! that is more. It slows down if the link carries less, but does not yield to other traffic. An open link follows the
+//! plan from one contact to the next. A published rate below 2,400 bit/s is taken for a mistake, and sets no limit.
+//!
+//! If its handshake took much longer than the plan explains, a link starts with one or two packets in flight, so that
+//! neither direction's first payload waits behind the other's. A link that is published at under 64 kbit/s keeps an MTU
+//! of 1,280 bytes, because the probe for a larger one would delay its first payloads.
+//!
+//! At other times, a link starts at the rate of the pair's nearest contact, and has no limit unless that contact is
+//! half duplex. A link that no contact describes has congestion control, and yields to other traffic.
+//!
+//! A link closes after 5 s and eight round trips of silence.
 
 use std::sync::Arc;
 use std::time::Duration;

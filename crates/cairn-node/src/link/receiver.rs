@@ -1,4 +1,10 @@
 //! The receiving side of a link: control messages go to the driver, and payloads to the store.
+//!
+//! Each chunk but the first follows the byte 1, and the byte 0 ends a transfer whose sender cannot read the rest. At
+//! most 2,048 received transfers wait for the disk, and further ones slow their links. Once the disk has blocked for 10
+//! s, the receiver drops payloads until it works, and asks for them again. Control messages thus keep flowing. The
+//! receiver keeps the verified chunks of an interrupted transfer. Its window is at most 64 MiB, and it closes a link on
+//! which 256 MiB wait for a lost packet.
 
 use std::convert::Infallible;
 use std::io;

@@ -1,5 +1,10 @@
 //! What the previous plan has used when a revision starts: antennas, and robots' air time. Without the latter, each revision would forgive what the previous
 //! plan had taken in advance, and the revisions together would exceed the duty cycle.
+//!
+//! A contact moves with its window. A node that is revoked or named in `--exclude` gets no contact, and other
+//! satellites replace its passes. A new robot joins its neighbours' group. A robot that has moved nearer to another
+//! group joins it after six hours, and keeps one old contact in every six hours, so it still links if it misses the
+//! revision. Air time that a robot has used ahead of its duty cycle counts against the revision.
 
 use std::ops::Range;
 

@@ -1,4 +1,14 @@
 //! What a chosen plan gives each group, for the operator.
+//!
+//! For example:
+//!
+//! | GROUP | CENTRE | ROBOTS | RADIUS | SATELLITES | SHARED | AIR TIME / MIN | WITHOUT 4 | GAP / MAX | CHANNELS | SAVE P50 |
+//! | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+//! | 1 | robot-173 | 112 | 310 km | 12 | 99% | 0.222 / 0.222 | 64% / 3.7 h | 16 min / 40 min | 180 | 10 min |
+//!
+//! Here, 12 satellites carry nine tenths of the group's air time, of which 99% is shared with the central robot. If any
+//! four fail, at least 64% remains, with gaps of up to 3.7 hours. Up to 180 robots use one satellite at a time. Without
+//! a backlog, half of the captures reach a station within 10 minutes.
 
 use std::collections::BTreeSet;
 

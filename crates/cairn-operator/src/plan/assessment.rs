@@ -1,4 +1,14 @@
 //! Whether a plan has room for the fleet's traffic. Loads are totals over the plan, so they are necessary conditions.
+//!
+//! | Figure | Meaning |
+//! | --- | --- |
+//! | Uplink load | A robot's captures (`--gb-per-day 4`) over its uplink capacity. Above 0.94, its backlog grows. |
+//! | Station downlink load | What robots can upload, over what all stations can take in. |
+//! | Replication load | What enters the archive at other stations, over the capacity from them to this one, by ground or by satellite. |
+//! | Longest path | How long data at another station at the plan's start needs to get here. |
+//! | Replication in two cycles | Yes if every station has a path from every other and a replication load of at most 0.94. |
+//! | Lowest beam share | A beam's rate per robot, at its busiest |
+//! | Beam coverage | The part of the contacts' download rates that the beams carry without multicast |
 
 use std::ops::Range;
 

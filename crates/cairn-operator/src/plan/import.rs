@@ -1,4 +1,14 @@
 //! Converts the one-way contacts of other tools into two-way contacts that do not overlap.
+//!
+//! | | `--format ion` | `--format hdtn` |
+//! | --- | --- | --- |
+//! | File | An ionrc file, or the `ionadmin` section of a combined `.rc` file | A JSON contact plan |
+//! | Rate | Bytes per second | `rateBitsPerSec` or, if that is absent, `rate` in Mbit/s. 0 means unlimited, and becomes 1 Gbit/s. |
+//! | Time | `+N` from a reference that `@` lines move, cumulatively, and `@ 0` resets; or absolute UTC. A stop time of `-1` means no end: January 2038, or 68 years after `+0` if no `--start` or absolute time dates the file. A leading zero means octal. Mixing both forms needs `--start`. | Offsets, or Unix times with `--unix-times` |
+//! | Delay | The largest `range` that overlaps the contact, or 0 | `owlt` |
+//! | Edits | `c` and `d` lines are applied | |
+//! | Overlaps in one direction | The later line is dropped, as in ION | Merged at the higher rate |
+//! | Dropped | Registrations, hypothetical contacts, rate 0, self-contacts, empty contacts | Self-contacts, empty contacts |
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};

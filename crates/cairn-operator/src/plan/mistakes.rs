@@ -1,4 +1,14 @@
 //! Finds the typing and unit mistakes in a plan that would cut nodes off, or hide that their plan has run out.
+//!
+//! These need `--force`:
+//!
+//! - A rate below 8,000 bit/s, or a thousand times below the previous one; a beam a hundred times slower than one of
+//!   its contacts
+//! - A node whose every contact has a rate of 0 in one direction
+//! - `delay_ms` above 10,000, or `loss` of 0.5 or more
+//! - More than a day without any pass, within the file or after the running plan. A first plan may start up to a year
+//!   ahead.
+//! - More than a week between a robot's passes, or one pass that outlasts the others by over a year
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;

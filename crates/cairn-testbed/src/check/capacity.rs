@@ -1,4 +1,12 @@
 //! Where a scenario lacks the capacity for a time limit.
+//!
+//! The fault search draws scenarios that no system could serve in time. Rule B, and the rule for observations without a
+//! copy, apply to them unchanged. Two other limits get an allowance:
+//!
+//! - Promise 4 skips a link that cannot carry 8 KiB each way in the 20 s after `ready_s`.
+//! - Rule A, and the deadline for a station's recovery, leave out the nodes that cannot store, and the pairs whose
+//!   contacts cannot carry within two cycles, everything captured before that deadline. What every station has held
+//!   since two cycles before the save or loss does not count.
 
 use std::ops::Range;
 

@@ -1,4 +1,10 @@
 //! Checks that the schedule allows what a run reports, and that a trace accounts for every answer and save.
+//!
+//! Each contact has two link rows; payload bytes do not exceed wire bytes, nor wire bytes the contact's capacity by
+//! more than 1%; a robot is `down` only during a fault. With a trace, each transfer lies within its contact, and every
+//! range sent, observation answered and save follows the transfers that delivered it. A beam's usage stays within its
+//! rate and its contacts, and covers its links and transfers, each multicast once. A simulation also reports here each
+//! receipt, release or deletion that contradicts the simulated disks.
 
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::ByteRange;

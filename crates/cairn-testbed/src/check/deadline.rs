@@ -1,4 +1,9 @@
 //! When an observation is due at a station.
+//!
+//! Under both rules, a fault that begins before the deadline extends it by the delay that it causes to the earliest
+//! arrival from that moment; one that delays no route extends nothing. Corruption counts as a fault when it is
+//! detected. A contact does not work towards a node whose file system is full, or from one whose reads fail. The search
+//! stops after about 1,000 violations of each rule.
 
 use std::collections::BTreeSet;
 

@@ -1,4 +1,8 @@
 //! Promise 4: payload flows within 20 seconds of a link being ready, in order of class and score.
+//!
+//! A transfer of lower rank may leave after a higher one was queued only while the offer and grant of the higher one
+//! are under way: for three round trips, plus twice the tolerance, plus the time to send 4 KiB each way. That is 2.1 s
+//! on a 2 Mbit/s pass. An item that the receiver deferred is queued anew.
 
 use super::capacity::can_carry_handshake;
 use super::{Input, Verdict};

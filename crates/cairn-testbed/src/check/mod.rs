@@ -1,4 +1,6 @@
-//! One validator per promise, and one for the consistency of a run's files. `docs/checker.md` states their rules.
+//! One validator per promise, and one for the consistency of a run's files.
+//!
+//! Times from different processes are compared with a *tolerance* of 1 s, or a quarter of `--speed` if that is more.
 
 mod beams;
 mod capacity;

@@ -1,4 +1,11 @@
 //! Promise 3: a running node answers every query at once, with the true capture time and source of each item.
+//!
+//! - Every entry of a running robot has an answer, within 5 s of real time.
+//! - Each listed observation has its true capture time and source, and the robot had stored its whole payload.
+//! - Each `complete_through` is true: the answer lists every observation of the area and kind, captured after
+//!   `complete_since`, whose header or payload the named station held then. The time may be ahead only by a lead that
+//!   the station's clock has had, and that the answering robot's still has, or whose correction a satellite or robot
+//!   could have missed. The guarantee is stricter, but the checker does not know a claim's path.
 
 use super::{Input, Verdict};
 use crate::run::MismatchKind;

@@ -1,4 +1,20 @@
 //! Promise 2: a saved observation is never lost, altered or returned in part.
+//!
+//! - Every payload that the client fetched has the bytes that were put.
+//! - No station deletes a payload, or lacks one after the run without a disk fault. A `corrupt` or `lost_files` fault
+//!   accounts for no more losses than its count.
+//! - A saved observation ends without a copy only if no node could have prevented it. It is a violation if a node
+//!   deleted a copy more than 20 s after news of every station's loss could have reached it, or held one past the
+//!   deadline for its recovery. For a copy at a station, that deadline counts from each other station's loss. Either is
+//!   waived only if no chain of contacts that worked for a second, through any nodes until they are wiped or rolled
+//!   back, could have told the holder 20 s before its own copy was destroyed.
+//! - An observation that misses a deadline of promise 5 and ends without a copy is reported here, as `no copy left,
+//!   although it was due at another station` (rule A) or `no copy left, although a route to another station had room`
+//!   (rule B).
+//! - A saved observation that a station lost is intact there again after the run, if there was time: the deadline of
+//!   promise 5, counted from the loss, plus what the station's links need to carry twice the lost bytes. Corruption
+//!   that a station has not detected has no deadline once its reads fail for good. Recoveries that were not yet due,
+//!   and observations of which faults destroyed every copy, are counted under "not checked".
 
 use std::collections::BTreeMap;
 use std::ops::Range;

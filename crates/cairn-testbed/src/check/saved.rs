@@ -1,4 +1,8 @@
 //! Promise 1: an origin keeps an accepted observation until two distinct stations have synced it.
+//!
+//! - No origin releases or deletes an observation before two distinct stations have synced it.
+//! - An accepted, unsaved observation is in its origin's store after the run, unless a `wipe`, `rollback` or `corrupt`
+//!   fault at that robot could have destroyed it.
 
 use super::{Input, Verdict};
 use crate::run::{CopyState, PutStatus};

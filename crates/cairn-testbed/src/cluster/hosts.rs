@@ -1,4 +1,17 @@
 //! Dividing a cluster among hosts. Each gets a directory with the run's settings and the bundles of its own nodes.
+//!
+//! - **Shares.** Row `i` of `nodes.csv` runs on host `i` modulo the host count.
+//! - **Keys.** A host directory has the private keys of its own nodes only, so copy it over a secure channel. The
+//!   operator's key is discarded. The directory also fixes the scenario and the options; `run` and `merge` refuse any
+//!   other.
+//! - **Clocks** must agree within 250 real ms. Real network delay adds to the scenario's, multiplied by `--speed`.
+//! - **After a crash or power loss,** repeat the command. Every line of the clients' history and of the event logs is
+//!   synced, and `merge` counts the gap as downtime of the host's nodes.
+//! - **After losing a disk,** repeat it with a fresh copy of the host directory. `merge` adds a `wipe` fault for each
+//!   of those nodes, and writes that scenario to `run/scenario`. The host's `--output` must survive.
+//! - **Keep `--output` off the nodes' disk:** on a disk of its own, or in `/dev/shm` if no host reboots. A node waits
+//!   for each line's sync, which beside payload writes takes long enough to break promise 4 at `--speed 12`.
+//! - **Every host must finish,** if need be after the scenario's end, when it only recovers and verifies its stores.
 
 use std::fs::{self, File};
 use std::net::{SocketAddr, ToSocketAddrs};

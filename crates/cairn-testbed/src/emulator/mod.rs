@@ -6,6 +6,13 @@
 //!
 //! On several hosts, each has an emulator, and a datagram for another host's node goes through that host's emulator.
 //! The sender's host applies the link model, except that one host does so for both directions of a half-duplex link.
+//!
+//! Private addresses are on `127.0.0.2`, and public ones on `127.0.0.1`. The MTU is 1,500 bytes, of which 28 are
+//! headers. Packets in flight when a contact ends are lost, and nothing tells the sender. A beam has one queue for all
+//! its robots, and also carries the packets that a failed link then drops.
+//!
+//! A run is invalid if over 1% of packets arrive more than 100 real ms after their modelled time, or if socket buffers
+//! and failed sends drop over 0.5%. `report.json` has these counts under `emulator`.
 
 mod beam;
 mod clock;

@@ -1,4 +1,8 @@
 //! The transmit queue of one channel. Times are real seconds from the clock's anchor.
+//!
+//! The queue holds the largest of 100 ms at the published rate, 50 real ms and 8 packets. Packets in flight when a
+//! contact ends are lost, and nothing tells the sender. A beam has one such queue for all its robots, and also carries
+//! the packets that a failed link then drops.
 
 use std::collections::VecDeque;
 

@@ -1,4 +1,40 @@
 //! The generator's parameters. The defaults describe the full fleet for two days.
+//!
+//! The named workloads:
+//!
+//! | Workload | Options |
+//! | --- | --- |
+//! | `reference` | none |
+//! | `small` | `--robots 40 --hours 24 --feeder-up-mbps 2` |
+//! | `week` | `--hours 168 --robot-gb 16` |
+//! | `thin-uplink` | `--feeder-up-mbps 2` |
+//! | `overload` | `--gb-per-day 8` |
+//! | `half-duplex` | `--duplex half` |
+//! | `no-backbone` | `--robots 100 --stations 6 --backbone-mbps 0 --feeder-down-mbps 600 --feeder-up-mbps 300` |
+//! | `slow-backbone` | `--backbone-mbps 5 --hours 24 --overloaded` |
+//! | `backlog` | `--hours 192 --station-outage-hours 168` |
+//! | `field` | `--feeder-up-mbps 2 --failed-pass-share 0.1 --slow-pass-share 0.2 --weather-outage-share 0.15 --lost-satellites 4 --speed-m-per-s 2 --choice-scale-m 12000 --unannounced-share 0.3` |
+//! | `encounters` | Those of `field`, and `--peer-range-m 2000` |
+//! | `field-half-duplex` | Those of `field`, and `--duplex half` |
+//! | `slow-feeders` | Those of `field`, and `--hours 24 --slow-feeder-share 0.3` |
+//! | `ring` | Those of `field`, and `--backbone ring --backbone-mbps 1000` |
+//! | `cut-station` | Those of `field`, and `--cut-stations 1 --overloaded` |
+//! | `degraded-mesh` | Those of `field`, and `--dead-stations 1 --wiped-stations 1 --station-restart-hours 8 --overloaded` |
+//! | `degraded` | The same, with the terrestrial links of `ring` |
+//! | `crosslinks` | Those of `field`, and `--crosslink-mbps 10` |
+//! | `bent-pipe` | `--bent-pipe` |
+//! | `stranded` | `--robots 100 --gb-per-day 3 --feeder-up-mbps 2.5 --peer-range-m 2000 --failed-radio-share 0.05` |
+//! | `trickle` | `--feeder-up-mbps 0.25` |
+//! | `outage` | `--station-outage-hours 48` |
+//! | `large-hazards` | `--size-follows-value` |
+//! | `budget` | `--download-gb-per-day 1` |
+//! | `small-robots` | `--robot-gb 2` |
+//! | `small-satellites` | `--satellite-gb 3` |
+//! | `cluster-472` | `--hours 3` |
+//! | `cluster-1000` | `--robots 928 --hours 2 --feeder-down-mbps 300` |
+//! | `tenfold` | `--robots 4000 --hours 12 --feeder-down-mbps 1500 --feeder-up-mbps 100 --backbone-mbps 1000` |
+//! | `beam`, `beam-wide` | Those of `field`, and `--beam-mbps 8.2 --multicast`; or `21.6` |
+//! | `beam-unicast` | Those of `field`, and `--beam-mbps 8.2` |
 
 use std::path::PathBuf;
 

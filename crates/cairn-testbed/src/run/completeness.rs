@@ -9,7 +9,7 @@ use super::history::NodeRecorder;
 use super::{Answer, Mismatch, MismatchKind, StatedCompleteness, Time};
 use crate::scenario::FaultKind;
 
-/// The backward steps of its clock that a node may miss, according to docs/headers.md. The second adds to its outage.
+/// The backward steps of its clock that a node may miss, according to `cairn_core::headers`. The second adds to its outage.
 const MAX_UNNOTICED_STEP_S: f64 = 10.0;
 const MAX_UNNOTICED_STEP_AFTER_OUTAGE_S: f64 = 120.0;
 

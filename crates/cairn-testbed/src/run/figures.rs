@@ -1,4 +1,20 @@
 //! The figures of `report.json` that follow from a run's files.
+//!
+//! docs/scenarios.md defines the main keys of `report.json`. The others are:
+//!
+//! | Key | Definition |
+//! | --- | --- |
+//! | `refused_count` | Puts that a full robot refused |
+//! | `peak_unsaved_count` | The most observations that were accepted and not yet saved at one time |
+//! | `replication_latency_max_s`, `replicated_after_two_cycles_count` | From the second station to the last, for what was saved at least two cycles before the end |
+//! | `first_payload_p99_s`, `first_payload_max_s` | From `ready_s` to the first payload byte, or to the contact's end if none came |
+//! | `duplicate_share`, `duplicate_share_by_day` | Payload bytes that the receiver already held, over all payload bytes: in the run, and on the contacts that end in each day |
+//! | `goodput_share` | New payload bytes over wire bytes |
+//! | `beam_used_share`, `beam_payload_per_byte` | The beams' wire bytes over their capacity while a robot has a contact; the new payload bytes that robots got, over those wire bytes |
+//! | `weighted_recall` | Total gain over total ideal gain |
+//! | `announced_recall`, `unannounced_recall`, `recall_kind:NAME` | Entry recall with notice, without notice, and for one kind |
+//! | `estimate_error`, `constant_estimate_error` | The mean absolute error of `estimated_recall` (taken as 1 if null), and of the best constant estimate |
+//! | `overestimated_share` | The share of entries whose estimate is over 0.2 too high |
 
 use rayon::prelude::*;
 use serde_json::{Map, Value, json};

@@ -1,4 +1,16 @@
 //! Writing and loading of a run directory.
+//!
+//! docs/scenarios.md has the columns of the main files. The checker also reads these:
+//!
+//! | File | Content |
+//! | --- | --- |
+//! | `copies.csv.gz` | Every copy of each observation that was late to a station, left a station, or was lost at its origin: `observation`, `node`, `stored_s`, `removed_s`, `state` (`intact`, `deleted`, `lost`, `unread`) |
+//! | `mismatches.csv` | Replies that differed from what was put: `time_s`, `node`, `observation`, `mismatch` (`payload`, `capture_time`, `source`, `unknown_id`, `not_stored`, `false_completeness`) |
+//! | `loads.csv.gz` | If any observation was late to a station, the loads that the checker subtracts: the `bytes` that `node` sent on `contact` from `time_s` or, without a contact, the change in what it stored, by `captured_s` (0 for custody) |
+//! | `downtime.csv` | `node`, `start_s`, `end_s`: time that a restart took beyond its fault's end |
+//!
+//! In `links.csv`, `ready_observation` made the link ready. `overtaken_observation` and `overtaken_for_s` are the worst
+//! departure from the send order, and `beam_overtaken_*` that across a beam.
 
 use std::fs;
 use std::io::ErrorKind;

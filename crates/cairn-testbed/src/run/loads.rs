@@ -1,7 +1,17 @@
 //! The link and store capacity that a run spent on what the promises need, for rule B of promise 5.
 //!
 //! Three things count: custody; what reaches a station, with the path of each first copy; and needed copies, which
-//! [`ReceiptRoutes`] defines. `docs/checker.md` has the rule. Bytes are summed per *interval* of a hundredth of a cycle.
+//! [`ReceiptRoutes`] defines. Bytes are summed per *interval* of a hundredth of a cycle.
+//!
+//! | Subtracted | Transfers | Space |
+//! | --- | --- | --- |
+//! | Custody | In the archive class, until the save or until a sending robot or satellite could know of two receipts | For as long; at the origin, until the release |
+//! | First copies | New bytes that reach a station, and each hop of the path by which a station got an observation that it lacked | The station's archive, and each stay on that path |
+//! | Needed copies | Each that begins while its receiver needs the copy, unless it was sent as prefetch | While needed |
+//!
+//! The last two rows leave out observations that were captured more than two cycles after the judged one was saved.
+//! Everything else counts as free. So a pass that prefetch filled still had room, and one that the robot's unsaved
+//! captures filled had none.
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -1,4 +1,22 @@
 //! Derives `ready_s` from what the stores held, so that a slow or idle planner cannot postpone it.
+//!
+//! `ready_s` is the earliest time at which the link works, both nodes run, and the sender holds something that any
+//! planner would send:
+//!
+//! | Sender and receiver | The sender holds |
+//! | --- | --- |
+//! | Robot to satellite or station | An observation of its own that it has never sent |
+//! | Satellite to station | Custody that nobody has sent to a station |
+//! | Station to station | An observation that the receiver lacks, and that entered the archive at the sender or that nobody else delivers within a cycle. In the second case, each range that arrives restarts the 20 s. |
+//! | Any node to a robot, except under `archive-only` | An observation of a cell in an area of a current intent, where the robot never had one of that kind, and whose importance after decay is above 0.1. With a download budget, it must fit in 80% of it, less that day's downloads and twice a day's control bytes. |
+//! | Station to satellite, likewise | Such an observation, if a satellite has brought the intent to this station, this satellite passes the robot in time and before its next station, and no satellite that passes the robot has held one for that cell |
+//! | Any | Something that it later sent on this connection, from the time at which it reports that this became eligible |
+//!
+//! In the first five rows, the observation must stay intact and in that state, and the link must keep working, until
+//! the first payload or for 20 s. It must then fit in 80% of the contact's remaining volume (8% on half duplex) and in
+//! 90% of the receiver's capacity; a satellite's cache counts as free, except that no delivery displaces what it relays
+//! between stations: a copy until two cycles after it is saved and every station has it or has stopped for good, and
+//! again while a station's loss makes it needed, for at most two cycles after the recovery. No copy counts twice.
 
 use std::ops::Range;
 

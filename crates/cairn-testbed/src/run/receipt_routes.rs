@@ -1,4 +1,10 @@
 //! When a node could know of a station's receipt, and so for how long a copy was *needed* there, for rule B of promise 5.
+//!
+//! - A node *could know* of a receipt from its earliest arrival there. The receipt leaves a fiftieth of a cycle after
+//!   the write, and travels over the contacts that worked, less their first 20 s. A wipe, or a rollback to before the
+//!   arrival, makes a node forget it until it could arrive again.
+//! - A copy is *needed* at a node while the published plan has a route from it to a station of which it could know no
+//!   receipt for a present copy.
 
 use std::ops::Range;
 

@@ -1,4 +1,16 @@
 //! One row of `faults.csv`, and what it can do to its node.
+//!
+//! Only the simulator plays these rows of `faults.csv`:
+//!
+//! | `fault` | `value` | Effect on `node` |
+//! | --- | --- | --- |
+//! | `lost_files` | A count | Killed, and restarted without that many of its payloads |
+//! | `read_error` | | Every read of a payload or an index row fails; nothing is damaged |
+//! | `disk_full` | Bytes | Its file system has only this much space beyond what its store uses at `start_s` |
+//! | `plan_shift` | Seconds | Its plan has every contact `value` later than it really is |
+//! | `old_manifest` | | Its manifest lacks the last kind and the second half of the areas |
+//! | `retract` | Seconds | Every node's manifest retracts what this robot captured from `start_s - value` to `start_s` |
+//! | `revoke` | | Killed, and revoked in every node's manifest |
 
 use std::ops::Range;
 

@@ -1,4 +1,9 @@
 //! Compares answers with the disks, by true capture times and with none of the product's ranking code.
+//!
+//! An answer lists nothing that is not on the robot's disk and nothing retracted, and has the best observation of each
+//! kind and cell, apart from those that an unreadable payload displaces or that the robot's clock puts in the future.
+//! After the faults, each robot declares an area and enters it at the end of the run. If its downlink was idle for four
+//! cycles by then, it must have what the archive has of that area.
 
 use std::collections::BTreeMap;
 

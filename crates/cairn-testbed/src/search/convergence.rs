@@ -1,4 +1,10 @@
 //! What must hold once faults and captures have long ended. It is read from the disks, not from the nodes' claims.
+//!
+//! At least 18 cycles after the six of the faults, every surviving observation must be intact at every station, no
+//! robot or satellite may hold any custody, and no station may miscount its payloads, or be catching up unless it
+//! awaits one that is dead or cannot read. A node that stays full must still pass on what it holds, and such a station
+//! must say that it is catching up. A station whose reads fail must still receive everything. Dead nodes, and
+//! satellites without a downlink, are left out.
 
 use cairn_model::fleet::{NodeId, Role};
 use roaring::{MultiOps, RoaringBitmap};

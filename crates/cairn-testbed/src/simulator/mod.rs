@@ -1,4 +1,17 @@
 //! Runs a scenario on [`cairn_core::Node`]s in virtual time. `docs/simulator.md` describes the model and its limits.
+//!
+//! Summaries are charged without their footprints, which take about 8 bytes, and an intent has its area's cells without
+//! the margin. A fault that changes the plan or manifest reaches a running node at once, without any link.
+//!
+//! With `--wait-at-entries`, each robot keeps its intent until the pass after its entry, which tests `expected_gain`.
+//! In `report.json`, `progress.confirmed_share` is then the share of the expected gains of at least 0.1 of which half
+//! arrived. `progress.detected_share` is the share of the real gains of at least 0.1 that were expected. Both count
+//! only passes that worked.
+//!
+//! `--history-days`, or `history_s` in the scenario, repeats its captures for that long before the start. Stations have
+//! their headers but offer none of their payloads, satellites have those of the retention, and robots none. Every claim
+//! is checked against them. `history.passed_share` in `report.json` is the share of entries that pass the default check
+//! with a `max_age_s` of 3 hours.
 
 pub mod catalog;
 pub mod store;

@@ -1,4 +1,7 @@
 //! The durable state of one simulated node, following [`cairn_model::storage`]. Payloads are lengths, not bytes.
+//!
+//! A write becomes durable 16 to 31 ms after it is issued. A `kill` fault may lose any unsynced write, or tear a
+//! received range at a chunk boundary. A corrupt payload is found when it is next sent, answered or scrubbed.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,4 +1,16 @@
 //! `cairn import`: sends the observations on a disk or in a bucket to a running station.
+//!
+//! The status is 1, and the rest is imported, if the source has any of these:
+//!
+//! - damaged or unreadable records, missing packs, an incomplete listing, a damaged newest manifest, or another fleet's
+//!   observations;
+//! - an index or a status that lists what its files lack, or the marker `quarantine/records-missing`;
+//! - a manifest that has diverged from the station's, with changes that the station lacks. Repeat the listed changes,
+//!   and publish;
+//! - a data disk that is absent or unused, or no file `generation`;
+//! - an archive and a lost index, unless that archive, with its `cairn-archive.json`, is among the sources;
+//! - an index that is lost or lacks commits, unless the records add up to their total size in `generation`. Releases up
+//!   to 0.3.0 wrote no total.
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};

@@ -3,6 +3,9 @@
 //! A model of the robot's choices gives the probability that each nearby area is the next one. The same model, run as a
 //! Markov chain from there, gives the rate of later entries. Those matter because a satellite that holds an observation
 //! may not pass the robot again for half a day.
+//!
+//! The robot predicts its next area from distance, heading, its own last 24 visits and the other robots' visits. It
+//! fits this model as it drives, so it learns a patrol, and whether it enters valleys at their ends.
 
 mod candidates;
 mod choice;

@@ -3,6 +3,10 @@
 //! Members, keys, kinds and retractions are never removed, and every value that can change carries the number of its
 //! last change. The merge of two manifests therefore has every entry of either, each with its later value. A manifest
 //! *descends* from another if merging the other into it changes nothing. Areas are replaced as a whole, and not merged.
+//!
+//! A page of the manifest that is signed from an old backup has the highest version, and lacks changes. A node that has
+//! a lower version with such changes sends it unrequested on every link, ahead of its announcement, and the receiver
+//! merges it. That costs about 9 KB per page and link until the operator has pulled and published.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;

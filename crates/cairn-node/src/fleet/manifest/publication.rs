@@ -2,6 +2,17 @@
 //!
 //! Each signed change reaches the bundles at once, and can enter the fleet from there. If the operator's directory is then
 //! lost, its successor gives the same index to another node or kind. The one that was published is in service, and keeps it.
+//!
+//! | State | The node or kind |
+//! | --- | --- |
+//! | Pending | Has been added since the last `fleet publish` |
+//! | Published | Has been through `fleet publish` |
+//! | Unverified | Is a node that was published at a station that cannot reveal an old backup: one whose own entry is pending, and that has neither caught up nor had a link since its start. It counts as published only for its admission. Kinds stay pending there. |
+//! | None | Was added by a release up to 0.3.0. `fleet publish` marks such a node too. |
+//!
+//! A pending entry loses its index to one that is published or has no state, and an unmarked node without a state to a
+//! published or marked one. Otherwise the entry of the lower version wins. Nodes that have received the same pages, in
+//! any order, agree.
 
 use super::{Manifest, MemberEntry};
 

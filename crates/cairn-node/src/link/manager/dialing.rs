@@ -6,6 +6,17 @@
 //!
 //! Under different manifests, each node may take the other for the dialer. So a node that keeps hearing a peer, and gets
 //! no dial from it, dials too.
+//!
+//! The dialer is the node without an address, or else the first in the order robot, satellite, station, or else the one
+//! enrolled first. During a planned contact it dials until a link opens, after closing a link that remains from an
+//! earlier contact. The other node's beacons come once a second. A dialer without an address sends them itself, and is
+//! answered. A beacon is answered from the address that it was sent to.
+//!
+//! A dial lasts 6.6 s and sends three datagrams, which a link of 4.8 kbit/s carries whatever its published rate. Dials
+//! are shorter and repeat their packets under high loss, and longer on a link that earlier ones have filled.
+//!
+//! The dialer sends a beacon every 4 s within 10 minutes of a contact, so a pass that opens late waits up to 4.4 s for
+//! a dial.
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;

@@ -3,6 +3,9 @@
 //! Robots in one camp share one radio channel, and the handshakes and summaries of all pairs would fill it. So a robot
 //! links with at most [`MAX_ROBOT_LINK_COUNT`] others, and the rest take turns. A peer that is heard at a second address,
 //! for example once a cable is plugged in, is tried there, and the faster path is kept.
+//!
+//! A link gives way to a waiting robot once it is idle, or after 5 minutes. A published rate applies only to the peer's
+//! address in the manifest or, if it has none, to the first path found.
 
 use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;

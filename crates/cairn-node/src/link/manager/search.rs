@@ -1,4 +1,7 @@
 //! The beacons that look for links outside the published contacts: sweeps over the manifest's addresses, and discovery.
+//!
+//! Every 8 to 60 s, each node sends a beacon to all satellites, stations and planned peers, at their present and two
+//! previous addresses.
 
 use std::time::Duration;
 

@@ -2,6 +2,15 @@
 //!
 //! Times are milliseconds from the scenario's start. A `capture_limit` selects the loads that count: those of observations
 //! captured up to that time, and custody.
+//!
+//! After its first 20 s, a contact offers 0.85 of its rate, less packet headers and loss. The two directions of a
+//! half-duplex contact share that. A node offers its quota, less the reserve for its index.
+//!
+//! Loads are summed per hundredth of a cycle. A transfer's real start decides whether it counts, and its bytes fill
+//! what the contact offers back from its end. A hop must fit in one contact, unless the payload exceeds an eighth of
+//! that contact's volume: it then continues, in whole chunks, on the pair's next contacts. Observations are judged in
+//! order of deadline. A route that shows a violation keeps its bytes reserved, so that no capacity counts twice. The
+//! report names that route.
 
 use std::ops::Range;
 

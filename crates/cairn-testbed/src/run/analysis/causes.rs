@@ -1,4 +1,23 @@
 //! Why an observation was not in the answer of an entry.
+//!
+//! Each missing observation gets the last row of this table that applies. A cause is charged with the value that its
+//! observations add to the answer and to the observations of all later rows, so redundant ones count once.
+//!
+//! | Key | The observation |
+//! | --- | --- |
+//! | `no_route` | Could not arrive in time over any chain of contacts. This is 1 minus the schedule ceiling. |
+//! | `put_refused` | Was never stored by its origin. |
+//! | `not_uploaded` | Had not left its origin by the last useful contact. |
+//! | `not_at_station` | Was uploaded, but reached no station in time to be loaded onto a satellite. |
+//! | `demand_not_predicted` | Was at a station in time or on a node that passed the robot, but the robot's demand did not list the area. |
+//! | `not_staged_unlikely`, `downlink_full_unlikely` | As the next two, but the demand listed the area as unlikely. |
+//! | `not_staged` | Was at a station that knew in time that the area was likely, and was not loaded. A thin station uplink shows here. |
+//! | `downlink_full` | Was on a node that passed the robot while the area was likely, and was not sent. |
+//! | `evicted` | Had been on the robot, and was deleted or lost before the entry. |
+//! | `query_failed` | Was on the robot, but the query failed or left it out. |
+//!
+//! An area is *likely* once the robot has declared its intent, or when it has at least a fifth of the total probability
+//! in the robot's demand. A cluster run does not record demands, so there only a declared intent counts as predicted.
 
 use std::fmt;
 use std::ops::Range;
@@ -18,7 +37,7 @@ use crate::scenario::Scenario;
 /// An area with less than this share of the total probability of a forecast is unlikely.
 const MIN_LIKELY_SHARE: f32 = 0.2;
 
-/// The furthest step that an observation reached on its way into an answer. `docs/compare.md` defines each.
+/// The furthest step that an observation reached on its way into an answer. The module comment defines each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {

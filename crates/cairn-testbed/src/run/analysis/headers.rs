@@ -1,4 +1,4 @@
-//! How close headers came to the earliest arrival that the schedule allows. `docs/compare.md` defines the figures.
+//! How close headers came to the earliest arrival that the schedule allows. [`super`] defines the figures.
 
 use std::fmt;
 

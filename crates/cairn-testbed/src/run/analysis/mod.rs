@@ -1,5 +1,17 @@
 //! What limited the recall of a run: ceilings, missed value by cause, and the use of stores and links.
-//! `docs/compare.md` defines the figures.
+//! `report.json` has these figures under `analysis`. `cairn check` repeats them, but cannot recompute them.
+//!
+//! | Key | Meaning |
+//! | --- | --- |
+//! | `overall.schedule_ceiling` | The entry recall if every entry were known in advance, and the contacts that worked had unlimited bandwidth and storage |
+//! | `overall.volume_ceiling` | The same, but with published rates on the robot's last four downlinks or on each origin's uplink, whichever gives less. Each entry has those links to itself. |
+//! | `overall.missed` | Missed value by cause. It sums to 1 minus the entry recall. |
+//! | `by_notice` | The same figures by the time from intent to entry |
+//! | `unused_downlink_share`, `unused_station_uplink_share` | The share of the payload bytes sent to robots, or loaded onto satellites for them, that served no later answer |
+//! | `store_fill` | The mean share of each role's capacity in use over time, and when satellites first exceed 90% |
+//! | `headers.schedule_ceiling` | The header recall if each header took the fastest route |
+//! | `headers.delay_p50_s`, `delay_p99_s` | The time from a header's earliest possible arrival to its actual one, over up to 5,000 captures in areas that a robot was approaching or in |
+//! | `headers.fresh_completeness_share` | The share of announced entries in which every distinct kind has a `complete_through` under two cycles old |
 
 mod bound;
 mod causes;
