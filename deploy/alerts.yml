@@ -144,6 +144,12 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has lost the only copy of unsaved observations to corruption."
 
+      - alert: CairnKeyRunsTwice
+        expr: max by (node, role) (last_over_time(cairn_fleet_key_runs_twice[10m])) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "Two processes use the key of {{ $labels.node }}, and displace each other's intents. Stop the copy, or revoke the node."
+
       - alert: CairnClockWrong
         expr: >
           min by (node, role) (abs(cairn_fleet_clock_error_seconds) unless on (instance, node) cairn:outdated_report) > 120

@@ -38,7 +38,7 @@ tests:
     promql_expr_test:
       - { expr: ALERTS, eval_time: 6h, exp_samples: [] }
 
-  - name: a loss, a wrong clock, an old plan and a dead station each raise their alert
+  - name: a loss, a wrong clock, a copied key, an old plan and a dead station each raise their alert
     interval: 5m
     input_series:
       - { series: 'up{job="cairn",instance="north"}', values: 0x48 }
@@ -46,11 +46,14 @@ tests:
       - { series: 'cairn_fleet_plan_number{instance="south",node="rover",role="robot"}', values: 7x48 }
       - { series: 'cairn_fleet_lost_observations{instance="south",node="rover",role="robot"}', values: 1x48 }
       - { series: 'cairn_fleet_clock_error_seconds{instance="south",node="rover",role="robot"}', values: -600x48 }
+      - { series: 'cairn_fleet_key_runs_twice{instance="south",node="rover",role="robot"}', values: 1x48 }
+      - { series: 'cairn_fleet_key_runs_twice{instance="south",node="scout",role="robot"}', values: 0x48 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 4h
         exp_samples:
           - { labels: '{alertname="CairnClockWrong"}', value: 1 }
+          - { labels: '{alertname="CairnKeyRunsTwice"}', value: 1 }
           - { labels: '{alertname="CairnObservationsLost"}', value: 1 }
           - { labels: '{alertname="CairnRolloutStalled"}', value: 1 }
           - { labels: '{alertname="CairnStationDown"}', value: 1 }

@@ -111,6 +111,9 @@ pub fn request_records(
     let mut entries = Vec::new();
     for entry in &announced.entries {
         let key = entry.key();
+        if context.config.signer.is_void(key, entry.version) {
+            continue;
+        }
         let version = records.get_version(key);
         if !link.is_backbone() {
             link.exchange_mut().record_announced(entry);

@@ -24,6 +24,7 @@ pub mod status;
 
 mod admission;
 mod clock;
+mod concurrent_runs;
 mod contacts;
 mod context;
 mod delivery;

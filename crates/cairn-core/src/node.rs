@@ -189,6 +189,18 @@ impl Node {
         }
     }
 
+    /// Deletes the [void](cairn_model::record::Signer::is_void) operator records, which no peer takes any more, except those that
+    /// the driver still applies.
+    pub fn remove_void_records(&mut self, is_applied: impl Fn(&Record) -> bool) {
+        let Services { context, records, persistence, .. } = &mut self.services;
+        let is_removed =
+            |record: &&Record| context.config.signer.is_void(record.key, record.version) && !is_applied(record);
+        for key in Vec::from_iter(records.iter_kind(RecordKind::OPERATOR).filter(is_removed).map(|record| record.key)) {
+            records.remove_record(key);
+            persistence.write_entry_later(EntryKey::Record(key));
+        }
+    }
+
     /// Appends the actions that earlier calls caused.
     pub fn poll_actions(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
         let services = &mut self.services;
@@ -326,7 +338,9 @@ impl Node {
     /// Returns what a health record would say now.
     pub fn build_health(&self) -> Health {
         let releases = (self.services.context.role == Role::Robot).then(|| self.release_tracker.get_releases());
-        let driver_report = self.driver_report.map(|report| DriverReport { releases, ..report });
+        let run_id =
+            blake3::hash(&self.services.context.config.seed).as_bytes().first_chunk().copied().map(u32::from_le_bytes);
+        let driver_report = self.driver_report.map(|report| DriverReport { releases, run_id, ..report });
         views::build_health(&self.services, &*self.role, driver_report)
     }
 

@@ -36,6 +36,7 @@ use prost::Message as _;
 use crate::admission::eviction::{Eviction, SpaceStatus, Victim, get_batch_bytes, select_victims};
 use crate::admission::waiting::AdmissionQueue;
 use crate::clock::PeerClocks;
+use crate::concurrent_runs::RunTracker;
 use crate::context::Context;
 use crate::delivery::Deliveries;
 use crate::delivery::named::NamedPayloads;
@@ -55,7 +56,7 @@ use crate::records::spec::{self, RecordSpec, Storage};
 use crate::records::table::RecordTable;
 use crate::records::unverified::UnverifiedRecords;
 use crate::robot_relay::RobotRelay;
-use crate::status::Counters;
+use crate::status::{Counters, Health};
 
 pub struct Services {
     pub context: Context,
@@ -68,6 +69,8 @@ pub struct Services {
     pub unverified_records: UnverifiedRecords,
     /// See [`crate::Node::set_superseded_pages`].
     pub superseded_pages: Vec<Record>,
+    /// Only a station fills it.
+    pub runs: RunTracker,
     pub ledger: ReceiptLedger,
     pub links: LinkTable,
     pub beam: BeamScheduler,
@@ -115,6 +118,7 @@ impl Services {
             records: RecordTable::default(),
             unverified_records: UnverifiedRecords::default(),
             superseded_pages: Vec::new(),
+            runs: RunTracker::default(),
             ledger,
             links: LinkTable::default(),
             beam: BeamScheduler::default(),
@@ -242,10 +246,13 @@ impl Services {
             }
             Storage::DeferredOn(_) | Storage::DeferredOnCarriers | Storage::Volatile => {}
         }
-        if (record.key.kind, self.context.role) == (RecordKind::HEALTH, Role::Station)
-            && is_in_future(spec::get_version_time(record.key.kind, record.version), self.context.now)
-        {
-            self.persistence.write_entry_later(EntryKey::HealthArrival(record.key.author));
+        if (record.key.kind, self.context.role) == (RecordKind::HEALTH, Role::Station) {
+            if is_in_future(spec::get_version_time(record.key.kind, record.version), self.context.now) {
+                self.persistence.write_entry_later(EntryKey::HealthArrival(record.key.author));
+            }
+            if let Some(run_id) = Health::decode(record.body()).ok().and_then(|health| health.driver_report?.run_id) {
+                self.runs.record_report(record.key.author, run_id, self.context.now);
+            }
         }
         forward_record(&self.context, &mut self.links, record, sender);
         self.insert_record(record, sender.map(|sender| self.links[sender].peer_role()));

@@ -71,6 +71,8 @@ pub struct Status {
     pub partial_bytes: u64,
     pub position: Option<Position>,
     pub open_links: Vec<NodeId>,
+    /// The unrevoked nodes whose key a station has seen two processes use at once.
+    pub concurrent_nodes: Vec<NodeId>,
     /// This node's own unsaved observations whose copy here was corrupt, and of which no other copy is known.
     /// Each has its id prefix, unless an earlier release recorded the loss.
     pub lost: Vec<(Alias, Option<u64>)>,
@@ -151,6 +153,9 @@ pub struct DriverReport {
     /// Only a robot has it, from release 0.5.0.
     #[prost(message, optional, tag = "30")]
     pub releases: Option<Releases>,
+    /// Random, and new at every start. From release 0.5.0.
+    #[prost(fixed32, optional, tag = "13")]
+    pub run_id: Option<u32>,
 }
 
 /// The observations that a robot has released from custody since its start, because they are saved.

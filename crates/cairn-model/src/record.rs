@@ -19,6 +19,12 @@ pub trait Signer: Send + Sync {
     /// `author` may be [`NodeId::OPERATOR`]. Returns false for an unknown author.
     fn verify(&self, author: NodeId, message: &[u8], signature: &[u8; SIGNATURE_BYTES]) -> bool;
 
+    /// Returns whether `version` of the operator record of `key` is from before the replacement of the operator's signing key.
+    /// [`Self::verify`] then refuses it.
+    fn is_void(&self, _key: RecordKey, _version: u64) -> bool {
+        false
+    }
+
     /// Returns the other nodes that a second copy of the operator's directory has enrolled with the index `author`.
     fn list_displaced_names(&self, _author: NodeId) -> Vec<String> {
         Vec::new()
@@ -36,12 +42,13 @@ pub trait Signer: Send + Sync {
 }
 
 /// The upper 16 bits of the `part` of the operator records that list pages, nodes, kinds and retractions, and of those that
-/// repeat a revocation.
+/// repeat a revocation or name the operator's signing key.
 pub const ROOT_SECTION: u32 = 0;
 pub const MEMBERS_SECTION: u32 = 1;
 pub const SETTINGS_SECTION: u32 = 2;
 pub const RETRACTIONS_SECTION: u32 = 3;
 pub const REVOCATIONS_SECTION: u32 = 6;
+pub const DELEGATION_SECTION: u32 = 7;
 
 /// The type of a record's body. Lower numbers travel first, but see [`RecordKey::is_membership_page`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -100,7 +107,10 @@ impl RecordKey {
     /// authentic and which receipts count, so they travel directly behind the incarnations records.
     pub fn is_membership_page(self) -> bool {
         self.kind == RecordKind::OPERATOR
-            && matches!(self.split_operator_subject().1 >> 16, ROOT_SECTION | MEMBERS_SECTION | REVOCATIONS_SECTION)
+            && matches!(
+                self.split_operator_subject().1 >> 16,
+                ROOT_SECTION | MEMBERS_SECTION | REVOCATIONS_SECTION | DELEGATION_SECTION
+            )
     }
 
     /// Returns whether this is a page of the manifest whose versions a node merges, if the highest lacks a change.
@@ -154,20 +164,29 @@ impl Record {
         if !(PREFIX_BYTES + SIGNATURE_BYTES..=MAX_RECORD_BYTES).contains(&bytes.len()) {
             return Err(RecordError::InvalidLength(bytes.len()));
         }
-        let mut prefix = &bytes[..PREFIX_BYTES];
+        let (key, version) = Self::parse_prefix(&bytes)?;
+        Ok(Self { key, version, bytes })
+    }
+
+    /// Returns the key and the version at the start of a record's `bytes`.
+    pub fn parse_prefix(bytes: &[u8]) -> Result<(RecordKey, u64), RecordError> {
+        let mut prefix = bytes.get(..PREFIX_BYTES).ok_or(RecordError::InvalidLength(bytes.len()))?;
         let format = prefix.get_u8();
         if format != RECORD_FORMAT {
             return Err(RecordError::UnknownFormat(format));
         }
         let (kind, author) = (RecordKind(prefix.get_u8()), NodeId(prefix.get_u16()));
-        let key = RecordKey { kind, author, subject: prefix.get_u64() };
-        Ok(Self { key, version: prefix.get_u64(), bytes })
+        Ok((RecordKey { kind, author, subject: prefix.get_u64() }, prefix.get_u64()))
+    }
+
+    /// Returns the signed bytes and their signature.
+    pub fn split_signature(&self) -> (&[u8], &[u8; SIGNATURE_BYTES]) {
+        self.bytes.split_last_chunk().expect("a record ends with its signature")
     }
 
     pub fn verify(&self, signer: &dyn Signer) -> bool {
-        self.bytes
-            .split_last_chunk()
-            .is_some_and(|(message, signature)| signer.verify(self.key.author, message, signature))
+        let (message, signature) = self.split_signature();
+        signer.verify(self.key.author, message, signature)
     }
 
     /// Returns the number that orders mergeable pages of one key and version, which two copies of the operator's directory

@@ -433,6 +433,7 @@ class HealthDetails(BaseModel):
     manifest_number: int
     manifest_version_sum: int | None = None
     plan_number: int
+    run_id: int | None = None
     missed_pass_count: int
     released_count: int | None = None
     released_at: datetime | None = None

@@ -219,6 +219,9 @@ pub struct HealthDetails {
     #[serde(default)]
     pub manifest_version_sum: Option<u64>,
     pub plan_number: u64,
+    /// Random, and new at every start of the node; null from release 0.4.0 and earlier.
+    #[serde(default)]
+    pub run_id: Option<u32>,
     /// Planned contacts that ended without a link, since the node's start.
     pub missed_pass_count: u64,
     /// Observations that a robot has released from custody since its start, because they are saved; null from other

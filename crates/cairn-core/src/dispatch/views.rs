@@ -39,6 +39,9 @@ pub fn build_status(services: &Services, role: &dyn RoleHandler) -> Status {
         partial_bytes: inventory.get_incomplete_bytes(),
         position: services.location.get_position(),
         open_links: services.links.list_peers(),
+        concurrent_nodes: (services.runs.iter_concurrent_nodes(services.context.now))
+            .filter(|node| services.context.fleet().get_role(*node).is_some())
+            .collect(),
         lost: role.list_lost(services),
         counters: services.counters.clone(),
         backlog_count: inventory.backlog().item_count,

@@ -151,10 +151,13 @@ impl RecordExchange {
         self.unverified_incarnations.extend((is_station && key.kind == RecordKind::INCARNATIONS).then_some(key));
     }
 
-    /// Returns the keys of [`Self::record_rejected`] whose authors a new manifest lists. The caller requests them again.
+    /// Returns the keys of [`Self::record_rejected`] whose authors a new manifest lists, and those of the operator, whose
+    /// signing key it may name. The caller requests them again.
     pub fn take_rejected(&mut self, fleet: &Fleet) -> Vec<RecordKey> {
         self.unverified_incarnations.clear();
-        self.rejected.extract_if(.., |key| fleet.get_role(key.author).is_some()).collect()
+        self.rejected
+            .extract_if(.., |key| key.kind == RecordKind::OPERATOR || fleet.get_role(key.author).is_some())
+            .collect()
     }
 
     pub fn stop_awaiting(&mut self, key: RecordKey) {

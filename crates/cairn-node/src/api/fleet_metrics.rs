@@ -99,6 +99,7 @@ pub fn register_fleet(
     registry: &mut Registry,
     nodes: &[FleetNode],
     first_contacts: &[Option<Timestamp>],
+    concurrent_nodes: &[NodeId],
     snapshot: &Snapshot,
     now: Timestamp,
 ) {
@@ -141,6 +142,11 @@ pub fn register_fleet(
                 (snapshot.plan.find_coverage_end(&snapshot.fleet, id, now).unwrap_or(now) - now).max(0) as f64 / 1000.0,
             )
         },
+    );
+    register_gauge(
+        "key_runs_twice",
+        "1 if two processes have used the node's key at once in the last day",
+        &|id, health| get_details(health?)?.run_id.map(|_| concurrent_nodes.contains(&id).into()),
     );
     for (name, help, find_value) in REPORTED_GAUGES {
         register_gauge(name, help, &|_, health| find_value(health?));

@@ -69,7 +69,8 @@ pub async fn get_metrics(api: Api) -> ApiResult<impl IntoResponse> {
         register_archive(&mut registry, progress, api.node.run_on_store(update_lag).await?);
         let nodes = list_fleet_nodes(&api).await?;
         let first_contacts = api.node.reporter.call_driver(Driver::update_first_contacts).await?;
-        register_fleet(&mut registry, &nodes, &first_contacts, &snapshot, api.node.now());
+        let concurrent_nodes = api.node.get_status().await?.concurrent_nodes;
+        register_fleet(&mut registry, &nodes, &first_contacts, &concurrent_nodes, &snapshot, api.node.now());
     }
     registry.register("http_request_duration_seconds", "Time until the response starts", api.request_durations.clone());
     let mut text = String::new();

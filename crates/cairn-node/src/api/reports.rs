@@ -111,6 +111,7 @@ fn convert_health(health: &status::Health, reported_at: Timestamp) -> Health {
         manifest_number: report.manifest_number,
         manifest_version_sum: report.manifest_version_sum,
         plan_number: report.plan_number,
+        run_id: report.run_id,
         missed_pass_count: report.missed_pass_count,
         released_count: report.releases.map(|releases| releases.count),
         released_at: report

@@ -76,7 +76,12 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
         "after a station's loss, custody includes {} possible last copies until two stations hold them again",
         status.at_risk_count
     );
+    let concurrency_warning = format!(
+        "two processes have used the key of {} at once in the last day; stop the copy, or revoke the node",
+        list_node_names(fleet, &status.concurrent_nodes).join(", ")
+    );
     let conditions = [
+        (!status.concurrent_nodes.is_empty(), concurrency_warning.as_str()),
         (clock_error_s != 0, clock_warning.as_str()),
         (member.is_revoked, "this node is revoked"),
         (status.is_catching_up, "this station is catching up, and may lack observations; see missing_count"),

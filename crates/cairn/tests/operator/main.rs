@@ -5,6 +5,7 @@ mod areas;
 mod backups;
 mod beams;
 mod choice;
+mod copied_keys;
 mod files;
 mod footprints;
 mod mistakes;

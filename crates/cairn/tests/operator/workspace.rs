@@ -6,6 +6,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
+use cairn_node::emulation::{ClockSetting, get_real_time_us};
 use jiff::Timestamp;
 use serde_json::Value;
 
@@ -35,6 +36,32 @@ impl Workspace {
 
     pub fn read_file(&self, name: &str) -> String {
         fs::read_to_string(self.0.path().join(name)).unwrap()
+    }
+
+    /// `cp -a`, within the workspace.
+    pub fn copy_directory(&self, source: &str, target: &str) {
+        assert!(Command::new("cp").args(["-aT", source, target]).current_dir(&self.0).status().unwrap().success());
+    }
+
+    pub fn edit_config(&self, bundle: &str, edit: impl FnOnce(&mut toml::Table)) {
+        let path = format!("{bundle}/node.toml");
+        let mut config: toml::Table = self.read_file(&path).parse().unwrap();
+        edit(&mut config);
+        self.write_file(&path, config.to_string());
+    }
+
+    /// Runs the node of `bundle` on the clock of `setting`, at `speed`. It dials only `peers`, at their bundles' addresses.
+    pub fn emulate_clock(&self, bundle: &str, setting: ClockSetting, speed: f64, peers: &[&str]) {
+        let clock_file = self.0.path().join(bundle).join("clock.json");
+        setting.write(&clock_file).unwrap();
+        let read_address = |peer: &&str| {
+            let config: toml::Table = self.read_file(&format!("{peer}/node.toml")).parse().unwrap();
+            (config["name"].as_str().unwrap().to_owned(), config["link"]["listen"].clone())
+        };
+        let (clock_file, peers) =
+            (clock_file.to_str().unwrap(), toml::Table::from_iter(peers.iter().map(read_address)));
+        let emulation = toml::toml! { speed = speed payload_scale = 1.0 clock_file = clock_file peers = peers };
+        self.edit_config(bundle, |config| _ = config.insert("emulation".into(), emulation.into()));
     }
 
     pub fn build_command(&self, arguments: &str) -> Command {
@@ -94,7 +121,7 @@ impl Workspace {
         let mut command = self.build_command(&format!("node {node} --exit-on-stdin-close"));
         let process =
             NodeProcess(command.stdin(Stdio::piped()).stdout(Stdio::null()).env("CAIRN_LOG", "error").spawn().unwrap());
-        self.wait_until(node, "status", |status| status["node"] == node);
+        self.wait_until(node, "status", |status| status["node"].is_string());
         process
     }
 
@@ -132,6 +159,12 @@ impl Workspace {
         let rows = pairs.iter().map(|pair| format!("0,{end_s},{pair},2000000,2000000,full,1,0\n"));
         self.write_file("contacts.csv", CONTACT_HEADER.to_owned() + &rows.collect::<String>());
     }
+}
+
+/// Returns the setting of an emulated clock that starts now, at the machine's time.
+pub fn start_clock() -> ClockSetting {
+    let real_start_us = get_real_time_us();
+    ClockSetting { scenario_start: real_start_us / 1000, real_start_us: Some(real_start_us), offset_ms: 0 }
 }
 
 /// Returns link and API addresses that nothing else takes, even while their node is stopped: they are on a loopback
