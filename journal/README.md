@@ -323,6 +323,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A pass idled once it had carried its planned volume](long-pass-idles-after-plan.md)
 - [The Python client sent its token for 127.0.0.2 to a proxy](loopback-token-goes-to-proxy.md)
 - [A link with a high loss stalled after it had opened](lossy-link-stalls-after-opening.md)
+- [ACKs filled the download's share of a slowed half-duplex link](acks-fill-half-duplex-share.md)
 - [A loss at the opening of a link collapsed its rate](lossy-opening-collapses-rate.md)
 - [A segment that was lost with the index went unnoticed](lost-index-hides-missing-segment.md)
 - [A station forgot a lost retired stream, and never fetched it](lost-retired-stream-is-forgotten.md)

@@ -19,9 +19,13 @@ use crate::context::Context;
 use crate::inventory::Inventory;
 use crate::link::connection::Link;
 use crate::planner::score::get_reference_score;
+use crate::timer::has_elapsed;
 
 /// The air time is split evenly for this long after a link opens, while both ends send their summaries.
 const START_MS: i64 = 1000;
+/// It is also split evenly for this long after the first grant of a download. On a link far below its published rate, the
+/// ACKs of uploads fill the smaller share, and that payload would not start within the 20 s of promise 4.
+const FIRST_DOWNLOAD_MS: i64 = 2000;
 /// The uploads' share of a half-duplex link while downloads outrank them, unless acknowledgements need more.
 const MIN_UPLOAD_SHARE: f64 = 0.05;
 /// The least share while copies wait to be relayed to a running station: all the air time that promise 5 counts on.
@@ -39,6 +43,8 @@ pub struct AirTime {
     waiting_since: Option<Timestamp>,
     /// By peer, for open half-duplex links: until when their air time has been counted.
     counted_until: BTreeMap<NodeId, Timestamp>,
+    /// For the same links: when the first download was granted.
+    first_granted_at: BTreeMap<NodeId, Timestamp>,
     /// The peers of those links on which the driver has polled a transfer.
     sending_peers: BTreeSet<NodeId>,
     /// The peers whose latest granted offer has payloads for stations.
@@ -96,6 +102,7 @@ impl AirTime {
 
     pub fn remove_link(&mut self, peer: NodeId) {
         self.counted_until.remove(&peer);
+        self.first_granted_at.remove(&peer);
         self.sending_peers.remove(&peer);
         self.relaying_peers.remove(&peer);
         self.yielding_peers.remove(&peer);
@@ -157,9 +164,12 @@ impl AirTime {
         let is_stalled =
             has_upload && !context.is_within_cycles(*self.waiting_since.get_or_insert(now), STALLED_UPLOAD_CYCLES);
         let is_starting = link.scheduler().has_sent_payload() && self.sending_peers.insert(link.peer());
+        let is_first_download = has_download
+            && !has_elapsed(now, *self.first_granted_at.entry(link.peer()).or_insert(now), FIRST_DOWNLOAD_MS);
         let share = match (has_upload, has_download) {
             // The smaller share of a slow link cannot carry offers or replies.
             _ if link.queue().is_reply_overdue(now) => 0.5,
+            (true, true) if is_first_download && !receiver.is_offer_worth(price) => 0.5,
             (true, true) if !receiver.is_offer_worth(price) => max_upload_share,
             _ if is_relaying && has_spare_copy && (has_download || !has_upload) => RELAY_UPLOAD_SHARE,
             // The copies may be of unsaved observations, which endless downloads must not starve.

@@ -52,8 +52,7 @@ fn intent_is_served_after_permanent_faults() {
 }
 
 #[test]
-#[should_panic(expected = "a download starts late")]
-fn download_starts_within_20_seconds_under_combined_faults() {
+fn download_starts_within_20_seconds_on_a_half_duplex_link_at_3_percent_of_its_rate() {
     let violation = find_violation("late-first-payloads", "first payload after 20 s");
     assert!(violation.is_none(), "a download starts late: {violation:?}");
 }
