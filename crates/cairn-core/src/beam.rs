@@ -37,6 +37,21 @@ pub fn compute_ack_interval_ms(link_count: usize, rate: f64) -> f64 {
     (link_count as f64 * ACK_BYTES / (ACK_SHARE * rate)).clamp(MIN_ACK_INTERVAL_MS, MAX_ACK_INTERVAL_MS)
 }
 
+/// The wire bytes of an empty datagram to a group, by which robots measure their reception while no multicast is sent.
+pub const PROBE_BYTES: f64 = 60.0;
+const MAX_PROBES_PER_S: f64 = 30.0;
+const MAX_PROBE_SHARE: f64 = 0.02;
+/// A robot averages its reception over about this many seconds, and reports a change of [`MIN_SHARE_CHANGE`].
+pub const RECEPTION_SAMPLE_COUNT: f32 = 16.0;
+pub const MIN_SHARE_CHANGE: f32 = 0.02;
+/// How long a receiver of a multicast waits for reordered symbols, before it requests those that it lacks.
+pub const REPAIR_DELAY_MS: u64 = 50;
+
+/// Returns the probes per second of the group of a beam of `bytes_per_s`.
+pub fn compute_probe_rate(bytes_per_s: f64) -> f64 {
+    (MAX_PROBE_SHARE * bytes_per_s / PROBE_BYTES).min(MAX_PROBES_PER_S)
+}
+
 /// The order in which started transfers get the beam's bytes, lowest first: by priority, and then in the order polled.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Turn {

@@ -51,6 +51,7 @@ struct Container {
     message: Option<Message>,
 }
 
+/// The tags 90 to 99 belong to the daemon's multicast, whose messages never reach the state machine.
 #[derive(Clone, PartialEq, prost::Oneof)]
 pub enum Message {
     #[prost(message, tag = "1")]

@@ -75,6 +75,9 @@ pub enum LogFormat {
 pub struct LinkConfig {
     /// The UDP address of the QUIC endpoint. An unspecified IP address means both IPv4 and IPv6.
     pub listen: SocketAddr,
+    /// Where a satellite sends the multicasts of its beam: a multicast or IPv4 broadcast address. Robots learn it on their
+    /// links. By default each satellite has a group of its own.
+    pub multicast_address: Option<SocketAddr>,
     #[serde(default, skip_serializing_if = "DiscoveryConfig::is_empty")]
     pub discovery: DiscoveryConfig,
 }
@@ -174,7 +177,11 @@ impl Config {
             log_format: LogFormat::default(),
             event_log: None,
             is_event_log_synced: false,
-            link: LinkConfig { listen: (Ipv4Addr::UNSPECIFIED, 0).into(), discovery: DiscoveryConfig::default() },
+            link: LinkConfig {
+                listen: (Ipv4Addr::UNSPECIFIED, 0).into(),
+                multicast_address: None,
+                discovery: DiscoveryConfig::default(),
+            },
             api: ApiConfig { listen: DEFAULT_API_ADDRESS, tokens: tokens.into(), tls: None },
             archive: None,
             tuning: Tuning::default(),
@@ -247,6 +254,15 @@ impl Config {
         if !self.link.discovery.interfaces.is_empty() && !self.link.listen.ip().is_unspecified() {
             let problem = format!("need an unspecified IP address in link.listen, which is {}", self.link.listen);
             return reject("link.discovery.interfaces", problem);
+        }
+        // Only the network knows which IPv4 addresses are broadcast addresses, so the satellite checks that at each pass.
+        let is_unusable = |address: &SocketAddr| {
+            let ip = address.ip();
+            address.port() == 0 || ip.is_unspecified() || ip.is_loopback() || (ip.is_ipv6() && !ip.is_multicast())
+        };
+        if let Some(address) = self.link.multicast_address.filter(is_unusable) {
+            let problem = format!("{address} is not a multicast or IPv4 broadcast address with a port");
+            return reject("link.multicast_address", problem);
         }
         if let Some(problem) = find_tuning_problem(&self.tuning) {
             return reject("tuning", problem);

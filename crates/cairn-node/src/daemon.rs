@@ -137,7 +137,8 @@ impl Daemon {
         let workers = runtime.handle().clone();
         let links = {
             let _context = runtime.enter();
-            let settings = LinkSettings { sockets, tls, discovery: config.link.discovery, emulation: config.emulation };
+            let (discovery, multicast_address) = (config.link.discovery, config.link.multicast_address);
+            let settings = LinkSettings { sockets, tls, discovery, multicast_address, emulation: config.emulation };
             LinkManager::new(handle.clone(), settings)?
         };
         let first_contacts = (role == Role::Station).then(|| FirstContacts::load(&config.data_directory));

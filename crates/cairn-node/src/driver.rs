@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use cairn_core::Node;
-use cairn_core::beam::{BeamBacklog, BeamTransfer, LinkBacklog};
+use cairn_core::beam::{BeamBacklog, BeamTransfer, LinkBacklog, Turn};
 use cairn_core::driver::{Action, Event, RequestError, RequestId, Transfer};
 use cairn_core::status::DriverReport;
 use cairn_model::Timestamp;
@@ -26,7 +26,7 @@ use crate::first_contacts::FirstContacts;
 use crate::fleet::{Assembler, Changes, ReceivedManifest};
 use crate::handle::{NodeHandle, Pass, Refusal, Snapshot};
 use crate::headers::{send_headers, write_headers};
-use crate::link::Link;
+use crate::link::{BeamJob, GroupSender, Link};
 use crate::missed_passes::MissedPassCounter;
 use crate::put::Admission;
 
@@ -279,12 +279,12 @@ impl Driver {
         if self.is_current(link) {
             self.node.poll_transfers(self.handle.now(), peer, credit_bytes, unsent_bytes, &mut transfers);
         }
-        self.handle.reporter.log_events(transfers.iter().map(|transfer| build_polled_event(peer, transfer)));
+        self.handle.reporter.log_events(transfers.iter().map(|transfer| build_polled_event(peer, transfer, false)));
         transfers
     }
 
     /// Queues the transfers that start on this satellite's beam. See [`Node::poll_beam`].
-    pub fn poll_beam(&mut self, horizon_ms: f64) -> bool {
+    pub fn poll_beam(&mut self, horizon_ms: f64, group: &GroupSender) -> bool {
         let Some(beam_rate) = self.links.values().find_map(|link| link.get_beam_rate()) else { return false };
         let to_node_rate = |real_rate| real_rate / self.handle.reporter.clock.speed() / 1e3;
         let get_backlog = |link: &Arc<Link>| {
@@ -295,12 +295,22 @@ impl Driver {
         };
         let mut links = Vec::from_iter(self.links.values().filter(|link| link.is_on_beam()).filter_map(get_backlog));
         links.sort_unstable_by_key(|link| link.peer);
-        let (backlog, mut transfers) =
-            (BeamBacklog { rate: to_node_rate(beam_rate), horizon_ms, links: &links, group: None }, vec![]);
+        let (snapshot, mut transfers) = (group.get_snapshot(), Vec::new());
+        let group_backlog = snapshot.as_ref().map(|snapshot| snapshot.to_backlog());
+        let backlog = BeamBacklog { rate: to_node_rate(beam_rate), horizon_ms, links: &links, group: group_backlog };
         let has_grants = self.node.poll_beam(self.handle.now(), &backlog, &mut transfers);
-        self.handle.reporter.log_events(transfers.iter().map(|it| build_polled_event(it.peer, &it.transfer)));
-        for BeamTransfer { peer, transfer, turn } in transfers {
-            self.links.get(&peer).into_iter().for_each(|link| link.outbox.push_beam_transfer(transfer.clone(), turn));
+        let transmissions = || transfers.chunk_by(|left, right| left.turn == right.turn && left.turn != Turn::FIRST);
+        self.handle.reporter.log_events(
+            transmissions().flat_map(|started| {
+                started.iter().map(|it| build_polled_event(it.peer, &it.transfer, started.len() > 1))
+            }),
+        );
+        for started in transmissions() {
+            let BeamTransfer { ref transfer, turn, .. } = started[0];
+            match &Vec::from_iter(started.iter().filter_map(|it| self.links.get(&it.peer).cloned()))[..] {
+                [link] => link.outbox.push_beam_job(BeamJob::Transfer(transfer.clone()), turn),
+                links => group.start_multicast(transfer, turn, links),
+            }
         }
         has_grants
     }
@@ -582,7 +592,7 @@ impl Driver {
     }
 }
 
-fn build_polled_event(peer: NodeId, transfer: &Transfer) -> NodeEvent {
+fn build_polled_event(peer: NodeId, transfer: &Transfer, is_multicast: bool) -> NodeEvent {
     let Transfer { item, range, priority, ranked_at, eligible_at } = transfer.clone();
     NodeEvent::TransferPolled {
         peer,
@@ -592,5 +602,6 @@ fn build_polled_event(peer: NodeId, transfer: &Transfer) -> NodeEvent {
         priority,
         ranked_at,
         eligible_at,
+        is_multicast,
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use cairn_model::Timestamp;
@@ -20,6 +20,12 @@ pub struct EmulationConfig {
     pub clock_file: PathBuf,
     /// Replaces the manifest's addresses, by node name. It lists this node too, unless that has no address.
     pub peers: BTreeMap<String, SocketAddr>,
+}
+
+/// Returns the address of the multicast socket of the node whose links use `link_address`. The emulator takes what a satellite
+/// sends from there to its own public address for a datagram to its group, and delivers it to this address of each robot.
+pub fn to_group_address(link_address: SocketAddr) -> SocketAddr {
+    (Ipv4Addr::new(127, 0, 0, 3), link_address.port()).into()
 }
 
 /// Maps real time to a node's clock.

@@ -54,6 +54,16 @@ pub enum NodeEvent {
         priority: Priority,
         ranked_at: Timestamp,
         eligible_at: Option<Timestamp>,
+        /// Whether it waits for the beam's group instead, which sends it in one or more [`Self::MulticastSent`].
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_multicast: bool,
+    },
+    /// The last datagram of a transmission for `peers` has left. Its number is unique until the node restarts.
+    MulticastSent {
+        transmission: u64,
+        peers: Vec<NodeId>,
+        wire_bytes: u64,
+        started_real_us: i64,
     },
     /// The first payload byte of this link arrived from `peer`.
     FirstPayloadReceived {
@@ -71,6 +81,9 @@ pub enum NodeEvent {
         /// When the first and the last byte of `range` arrived, on the clock of `real_us`.
         first_byte_real_us: i64,
         last_byte_real_us: i64,
+        /// That of the [`Self::MulticastSent`] which has brought it. Both times are then that of its completion.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        transmission: Option<u64>,
     },
     /// These headers arrived from `peer` at `arrived_real_us`, on the clock of `real_us`, and are verified and stored.
     HeadersStored {

@@ -133,6 +133,12 @@ impl PeerDirectory {
         (self.snapshot.fleet.get_role(node) == Some(Role::Satellite)).then_some(beam.down_bps as f64 / 8.0 * speed)
     }
 
+    /// As [`Self::find_beam_rate`] for this node, if its beam can multicast.
+    pub fn find_multicast_rate(&self) -> Option<f64> {
+        let is_multicast = self.snapshot.plan.get_beam(self.handle.id).is_some_and(|beam| beam.is_multicast);
+        self.find_beam_rate(self.handle.id).filter(|_| is_multicast)
+    }
+
     pub fn find_beam_side(&self, peer: NodeId) -> BeamSide {
         let find_rate = |satellite, robot| {
             self.find_beam_rate(satellite).filter(|_| self.snapshot.fleet.get_role(robot) == Some(Role::Robot))

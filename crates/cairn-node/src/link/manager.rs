@@ -6,7 +6,7 @@ mod search;
 
 use std::collections::HashMap;
 use std::io;
-use std::net::UdpSocket;
+use std::net::{SocketAddr, UdpSocket};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,6 +33,7 @@ use super::endpoint::{
     Endpoint, EndpointEvent, LostAnswer, PathKind, find_claimed_dialer, is_routine_handshake_failure,
 };
 use super::manifest_request::ManifestRequests;
+use super::multicast::{self, GroupNetwork, GroupSender, MAX_QUEUED_INPUT_COUNT};
 use super::outbox::Outbox;
 use super::profile::PlanHint;
 use super::receiver::MAX_QUEUED_WRITE_COUNT;
@@ -55,6 +56,7 @@ pub struct LinkSettings {
     pub sockets: Vec<UdpSocket>,
     pub tls: TlsConfigs,
     pub discovery: DiscoveryConfig,
+    pub multicast_address: Option<SocketAddr>,
     pub emulation: Option<EmulationConfig>,
 }
 
@@ -73,6 +75,7 @@ pub struct LinkManager {
     store_queue: Arc<StoreQueue>,
     /// The [`Link::transfers_ready`] of the links on this node's beam.
     beam_transfers_ready: Arc<Notify>,
+    group: Arc<GroupSender>,
     neighbors: Neighbors,
     manifest_requests: ManifestRequests,
     link_tasks: JoinSet<Arc<Link>>,
@@ -86,12 +89,19 @@ pub struct LinkManager {
 impl LinkManager {
     /// Must be called in the context of the runtime that will run it and its links, which has one thread.
     pub fn new(handle: NodeHandle, settings: LinkSettings) -> io::Result<Self> {
-        let LinkSettings { sockets, tls, discovery, emulation } = settings;
+        let LinkSettings { sockets, tls, discovery, multicast_address, emulation } = settings;
         let (beacon_sender, beacons) = mpsc::channel(MAX_QUEUED_BEACON_COUNT);
+        let emulated_address = emulation.as_ref().map(|_| sockets[0].local_addr()).transpose()?;
+        let network = GroupNetwork { node: handle.id, configured_address: multicast_address, emulated_address };
+        let mut endpoint =
+            Endpoint::new(handle.id, sockets, beacon_sender.clone(), tls, handle.reporter.clock.speed())?;
+        let group = Arc::new(GroupSender::new(network, handle.reporter.clone(), endpoint.packets.get_wake_queue()));
+        endpoint.packets.group = Some(group.clone());
         Ok(Self {
             directory: PeerDirectory::new(handle.clone(), emulation),
-            discovery: Discovery::new(discovery, &handle.get_snapshot().fleet, beacon_sender.clone())?,
-            endpoint: Endpoint::new(handle.id, sockets, beacon_sender, tls, handle.reporter.clock.speed())?,
+            discovery: Discovery::new(discovery, &handle.get_snapshot().fleet, beacon_sender)?,
+            endpoint,
+            group,
             started_at: handle.now(),
             handle,
             beacons,
@@ -115,7 +125,9 @@ impl LinkManager {
         let mut wake_at = Instant::now() + START_MARGIN;
         self.endpoint.packets.set_beam_rate(self.directory.find_beam_rate(self.handle.id));
         tokio::spawn(self.store_queue.clone().dispatch_batches(self.handle.store.clone()));
-        tokio::spawn(poll_beam(self.handle.clone(), self.beam_transfers_ready.clone()));
+        tokio::spawn(poll_beam(self.handle.clone(), self.beam_transfers_ready.clone(), self.group.clone()));
+        self.group.restart_group(self.directory.find_multicast_rate());
+        tokio::spawn(self.group.clone().read_parts(self.handle.clone()));
         loop {
             tokio::select! {
                 _ = &mut stop => break,
@@ -221,6 +233,7 @@ impl LinkManager {
         }
         let outbox = Outbox::new(compute_read_ahead_bytes(&profile, profile.send_rate), connection.get_waker());
         let transfers_ready = if profile.is_on_own_beam() { self.beam_transfers_ready.clone() } else { Arc::default() };
+        let (group_inputs, group_receiver) = mpsc::channel(MAX_QUEUED_INPUT_COUNT);
         let link = Arc::new(Link {
             peer,
             outbox,
@@ -234,6 +247,7 @@ impl LinkManager {
             write_queue: self.write_queue.clone(),
             store_queue: self.store_queue.clone(),
             discarded: Default::default(),
+            group_inputs,
         });
         self.endpoint
             .packets
@@ -247,6 +261,7 @@ impl LinkManager {
         self.directory.record_link(peer, address);
         let (handle, opened_link) = (self.handle.clone(), link.clone());
         handle.reporter.submit_command(|driver| driver.open_link(opened_link));
+        tokio::spawn(multicast::serve_link(link.clone(), handle.clone(), self.group.clone(), group_receiver));
         self.link_tasks.spawn(link.carry_traffic(handle));
         Ok(())
     }
@@ -336,5 +351,6 @@ impl LinkManager {
                 link.close("the plan changed the contact");
             }
         }
+        self.group.restart_group(self.directory.find_multicast_rate());
     }
 }

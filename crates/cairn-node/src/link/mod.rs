@@ -16,6 +16,7 @@ mod discovery;
 mod endpoint;
 mod manager;
 mod manifest_request;
+mod multicast;
 mod outbox;
 mod pacer;
 mod packet_loop;
@@ -39,6 +40,9 @@ use cairn_model::plan::Contact;
 use connection::Connection;
 use endpoint::PathKind;
 pub(crate) use manager::{LinkManager, LinkSettings};
+use multicast::GroupInput;
+pub(crate) use multicast::GroupSender;
+pub(crate) use outbox::BeamJob;
 use outbox::Outbox;
 use parking_lot::Mutex;
 use profile::{BeamSide, LinkProfile};
@@ -46,7 +50,7 @@ use quinn_proto::ConnectionError;
 pub(crate) use socket::bind_sockets;
 use store_queue::StoreQueue;
 pub(crate) use tls::TlsConfigs;
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, mpsc, watch};
 
 use crate::handle::NodeHandle;
 
@@ -81,6 +85,8 @@ pub(crate) struct Link {
     store_queue: Arc<StoreQueue>,
     /// The aliases whose incoming transfers are not stored.
     discarded: watch::Sender<AliasSet>,
+    /// To [`multicast::serve_link`].
+    group_inputs: mpsc::Sender<GroupInput>,
 }
 
 impl Link {

@@ -22,6 +22,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use super::connection::ConnectionWaker;
+use super::multicast::Repair;
 
 /// The frame is a part of a bulk message, of which more follow.
 pub const FRAGMENT_FLAG: u32 = 1 << 31;
@@ -36,6 +37,12 @@ const MAX_QUEUED_CONTROL_BYTES: usize = 257 << 20;
 /// has far less than a chunk in flight, so pieces of this size halve its memory.
 const PIECE_BYTES: usize = 8 << 10;
 const MAX_PIECEWISE_RATE: f64 = 1.25e6;
+
+/// What a link on a beam sends on its payload stream.
+pub enum BeamJob {
+    Transfer(Transfer),
+    Repair(Repair),
+}
 
 /// A queue of stream bytes.
 #[derive(Default)]
@@ -112,7 +119,7 @@ struct State {
     /// The wire bytes per real second at which the link sends.
     link_rate: f64,
     /// What the beam's scheduler has started, and the reader has not taken.
-    beam_transfers: Vec<Transfer>,
+    beam_jobs: Vec<BeamJob>,
     /// The payload bytes of the beam's transfers that are not in `payload` yet.
     unread_bytes: usize,
     /// Oldest first: the turn of each of the beam's transfers that has unsent bytes, and the payload stream's offset at
@@ -255,17 +262,20 @@ impl Outbox {
         }
     }
 
-    pub fn push_beam_transfer(&self, transfer: Transfer, turn: Turn) {
+    pub fn push_beam_job(&self, job: BeamJob, turn: Turn) {
         let mut state = self.state.lock();
-        state.unread_bytes += transfer.range.len();
+        state.unread_bytes += match &job {
+            BeamJob::Transfer(transfer) => transfer.range.len(),
+            BeamJob::Repair(repair) => repair.count_bytes(),
+        };
         state.turns.push_back((turn, None));
-        state.beam_transfers.push(transfer);
+        state.beam_jobs.push(job);
         self.beam_transfers_started.notify_one();
     }
 
-    pub async fn take_beam_transfers(&self) -> Vec<Transfer> {
+    pub async fn take_beam_jobs(&self) -> Vec<BeamJob> {
         self.beam_transfers_started.notified().await;
-        std::mem::take(&mut self.state.lock().beam_transfers)
+        std::mem::take(&mut self.state.lock().beam_jobs)
     }
 
     pub fn set_available_rate(&self, rate: f64) {

@@ -27,6 +27,7 @@ use super::beacon::{Beacon, ReceivedBeacon};
 use super::beam::BeamShaper;
 use super::burst_writer::BurstWriter;
 use super::connection::{Connection, WakeQueue};
+use super::multicast::GroupSender;
 use super::profile::{LinkProfile, TIMER_RESOLUTION};
 use super::socket::{LinkSocket, MAX_MESSAGE_BYTES, bind_wildcard};
 use super::tick::{Load, Tick};
@@ -74,6 +75,8 @@ pub struct PacketLoop {
     wake_queue: Arc<WakeQueue>,
     dials: VecDeque<Incoming>,
     beam: Option<BeamShaper>,
+    /// Takes part in the division of the beam's bytes.
+    pub group: Option<Arc<GroupSender>>,
     beam_link_count: usize,
     speed: f64,
     tick: Tick,
@@ -106,6 +109,7 @@ impl PacketLoop {
             wake_queue: Arc::default(),
             dials: VecDeque::new(),
             beam: None,
+            group: None,
             beam_link_count: 0,
             speed,
             tick: Tick::default(),
@@ -125,6 +129,10 @@ impl PacketLoop {
 
     pub fn find_socket(&self, destination: SocketAddr) -> Option<&LinkSocket> {
         self.sockets.find_socket(destination)
+    }
+
+    pub fn get_wake_queue(&self) -> Arc<WakeQueue> {
+        self.wake_queue.clone()
     }
 
     /// `rate` is in wire bytes per real second.
@@ -344,15 +352,21 @@ impl PacketLoop {
 
         let Some(beam) = visit.beam.as_deref_mut().filter(|beam| beam.get_division_time() <= now) else { return };
         let waiting = self.slots.iter_mut().flatten().filter(|slot| slot.awaits_beam).collect::<Vec<_>>();
-        if waiting.is_empty() {
+        let group_request = self.group.as_ref().and_then(|group| group.build_request(now));
+        if waiting.is_empty() && group_request.is_none() {
             return;
         }
-        let mut asking: Vec<_> = waiting.into_iter().filter_map(|it| Some((it.build_beam_request(now)?, it))).collect();
+        let link_requests = waiting.into_iter().filter_map(|slot| Some((slot.build_beam_request(now)?, Some(slot))));
+        let mut asking = Vec::from_iter(link_requests.chain(group_request.map(|request| (request, None))));
         asking.sort_unstable_by_key(|(request, _)| request.peer);
         let (mut requests, slots): (Vec<BeamRequest>, Vec<_>) = asking.into_iter().unzip();
         beam.divide_bytes(now, &mut requests);
         for (request, slot) in requests.iter().zip(slots).filter(|(request, _)| request.allowed.sum_bytes() > 0.0) {
-            slot.visit_connection(&mut visit, Some(request));
+            match (slot, &self.group, &mut visit.beam) {
+                (Some(slot), ..) => slot.visit_connection(&mut visit, Some(request)),
+                (None, Some(group), Some(beam)) => beam.record_send(group.send_datagrams(request.allowed)),
+                (None, ..) => {}
+            }
         }
     }
 
@@ -362,6 +376,8 @@ impl PacketLoop {
         let retry_at = now + TIMER_RESOLUTION;
         let (refill_at, division_at) =
             self.beam.as_ref().map_or((retry_at, due_at), |beam| (beam.get_refill_time(), beam.get_division_time()));
+        let group_at = self.beam.as_ref().and(self.group.as_ref()).and_then(|group| group.get_due_time());
+        due_at = group_at.map_or(due_at, |time| due_at.min(time.max(division_at)));
         self.beam_link_count = 0;
         for entry in &mut self.slots {
             entry.take_if(|slot| slot.is_drained);

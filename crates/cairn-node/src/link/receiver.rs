@@ -19,9 +19,10 @@ use cairn_model::frame::{FRAME_PREFIX_BYTES, Frame};
 use cairn_model::item::CHUNK_BYTES;
 use cairn_model::message::{MAX_MESSAGE_BYTES, Message};
 use cairn_store::{ReceptionWriter, StoreError, StoredPayload};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use super::connection::{Connection, Stream};
+use super::multicast::{GroupInput, REPAIR_FORMAT, ReceivedRange, is_group_message, read_repair};
 use super::outbox::{FRAGMENT_FLAG, LAST_FRAGMENT_FLAG};
 use super::profile::scale_duration;
 use super::{CHUNK_FOLLOWS, Link, TRANSFER_ABORTED};
@@ -91,6 +92,10 @@ async fn receive_messages(link: &Arc<Link>, handle: &NodeHandle) -> Result<Infal
     let mut bulk_buffer = Vec::new();
     loop {
         let (link, (bytes, is_bulk)) = (link.clone(), read_message(&link.connection, &mut bulk_buffer).await?);
+        if is_group_message(&bytes) {
+            let _ = link.group_inputs.send(GroupInput::Message(bytes)).await;
+            continue;
+        }
         let permit = queue_limit.clone().acquire_many_owned(bytes.len().max(MIN_MESSAGE_COST_BYTES) as u32).await?;
         let deferral = match is_bulk {
             false => Message::is_opening_demand(&bytes).then_some(Deferral::OpeningDemand),
@@ -113,7 +118,12 @@ async fn receive_payloads(link: &Link, handle: &NodeHandle) -> Result<Infallible
     let (connection, mut writes) = (&link.connection, StoreWrites::default());
     let mut first_payload = Some(NodeEvent::FirstPayloadReceived { peer: link.peer });
     loop {
-        let body_bytes = Frame::get_body_bytes(connection.read_array::<FRAME_PREFIX_BYTES>(Stream::Payload).await?)?;
+        let prefix = connection.read_array::<FRAME_PREFIX_BYTES>(Stream::Payload).await?;
+        if prefix[0] == REPAIR_FORMAT {
+            let _ = link.group_inputs.send(read_repair(connection, prefix).await?).await;
+            continue;
+        }
+        let body_bytes = Frame::get_body_bytes(prefix)?;
         let frame = Frame::decode(&connection.read_bytes(Stream::Payload, body_bytes).await?)?;
         connection.wait_for_bytes(Stream::Payload, 1).await?;
         handle.reporter.log_events(first_payload.take());
@@ -134,6 +144,30 @@ async fn receive_payloads(link: &Link, handle: &NodeHandle) -> Result<Infallible
             reception.writer = Some(written.unwrap_or_else(|| Err(create_stall_error())));
         }
     }
+}
+
+/// Stores the `ranges` that have come by multicast, until their sender is dropped.
+pub async fn store_ranges(link: &Link, handle: &NodeHandle, mut ranges: mpsc::UnboundedReceiver<ReceivedRange>) {
+    let mut writes = StoreWrites::default();
+    while let Some(ReceivedRange { frame, payload, transmission, permit: _memory }) = ranges.recv().await {
+        let mut reception = Reception::new(handle.clone(), link, frame);
+        reception.transmission = Some(transmission);
+        if link.discarded.borrow().contains(reception.frame.envelope.alias()) {
+            reception.writer = Some(Err(create_discard_error()));
+        } else if writes.is_stalled() {
+            reception.writer = Some(Err(create_stall_error()));
+        } else {
+            reception.block.push(payload);
+        }
+        let permit = writes.reserve_queue_entry(&link.write_queue).await;
+        if writes.run_operation(link, handle, || reception.finish(permit)).await.is_err() {
+            return;
+        }
+    }
+}
+
+fn create_discard_error() -> StoreError {
+    io::Error::other("a put needs its space").into()
 }
 
 fn create_stall_error() -> StoreError {
@@ -195,6 +229,8 @@ struct Reception {
     received_bytes: usize,
     first_byte_real_us: i64,
     last_byte_real_us: i64,
+    /// See [`NodeEvent::RangeStored`].
+    transmission: Option<u64>,
     /// See [`Link::receptions`].
     subscription: watch::Receiver<()>,
 }
@@ -212,6 +248,7 @@ impl Reception {
             received_bytes: 0,
             first_byte_real_us,
             last_byte_real_us,
+            transmission: None,
             subscription,
         }
     }
@@ -221,7 +258,7 @@ impl Reception {
         let (mut writer, alias) = (self.writer.take(), self.frame.envelope.alias());
         let drop_writer_if_discarded = async {
             link.wait_until_discarded(alias).await;
-            let open_writer = writer.replace(Err(io::Error::other("a put needs its space").into()));
+            let open_writer = writer.replace(Err(create_discard_error()));
             tokio::task::spawn_blocking(|| drop(open_writer));
             std::future::pending().await
         };
@@ -281,7 +318,13 @@ impl Reception {
         }
         let (writer, alias) = (self.prepare_write()(), self.frame.envelope.alias());
         let Self {
-            handle: NodeHandle { reporter, .. }, peer, first_byte_real_us, last_byte_real_us, subscription, ..
+            handle: NodeHandle { reporter, .. },
+            peer,
+            first_byte_real_us,
+            last_byte_real_us,
+            transmission,
+            subscription,
+            ..
         } = self;
         let write_error = writer.as_ref().ok().and_then(ReceptionWriter::get_error).cloned();
         let report_result = move |result: Result<StoredPayload, StoreError>| {
@@ -300,6 +343,7 @@ impl Reception {
                     is_duplicate: stored.duplicate_bytes as usize == stored.range.len(),
                     first_byte_real_us,
                     last_byte_real_us,
+                    transmission,
                 }]);
                 reporter.report_event(build_stored_event(stored, Some(peer)));
             }

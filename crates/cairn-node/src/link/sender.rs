@@ -9,7 +9,7 @@ use cairn_core::driver::Transfer;
 use cairn_store::{PayloadReader, Store, StoreError};
 
 use super::profile::LinkProfile;
-use super::{CHUNK_FOLLOWS, Link, TRANSFER_ABORTED};
+use super::{BeamJob, CHUNK_FOLLOWS, Link, TRANSFER_ABORTED};
 use crate::handle::NodeHandle;
 
 const MAX_READ_AHEAD_BYTES: usize = 2 << 20;
@@ -25,17 +25,23 @@ pub fn compute_read_ahead_bytes(profile: &LinkProfile, link_rate: f64) -> usize 
 pub async fn read_transfers(link: &Arc<Link>, handle: &NodeHandle) -> Result<Infallible> {
     let (is_on_beam, mut is_idle) = (link.is_on_beam(), true);
     loop {
-        let transfers = if is_on_beam {
-            link.outbox.take_beam_transfers().await
+        let jobs = if is_on_beam {
+            link.outbox.take_beam_jobs().await
         } else {
             if is_idle {
                 link.transfers_ready.notified().await;
             }
-            poll_transfers(link, handle).await?
+            poll_transfers(link, handle).await?.into_iter().map(BeamJob::Transfer).collect()
         };
-        is_idle = transfers.is_empty();
-        for transfer in transfers {
-            read_transfer(link, handle, transfer).await?;
+        is_idle = jobs.is_empty();
+        for job in jobs {
+            match job {
+                BeamJob::Transfer(transfer) => read_transfer(link, handle, transfer).await?,
+                BeamJob::Repair(repair) => {
+                    link.outbox.wait_for_space(READ_THRESHOLD_SHARE).await;
+                    repair.queue_symbols(link, handle).await?;
+                }
+            }
             link.outbox.finish_transfer();
         }
     }

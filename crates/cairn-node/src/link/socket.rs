@@ -254,7 +254,7 @@ fn count_wire_bytes(Transmit { contents, segment_size, destination, .. }: &Trans
     contents.len() + datagram_count * usize::from(get_header_bytes(destination.is_ipv4()))
 }
 
-fn is_unicast(ip: IpAddr) -> bool {
+pub fn is_unicast(ip: IpAddr) -> bool {
     // Only the kernel knows a subnet's broadcast address. It refuses to connect a socket without `SO_BROADCAST` to one.
     let can_connect = || UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).and_then(|socket| socket.connect((ip, 1))).is_ok();
     !ip.is_multicast() && (ip.is_ipv6() || can_connect())

@@ -43,6 +43,8 @@ struct FleetIndex<'a> {
     observations: FxHashMap<Alias, u32>,
     /// By the receiver's index, in order of departure.
     transfers: Vec<Vec<SentTransfer>>,
+    /// By sender and number: when a multicast began. The numbers repeat after a restart.
+    multicast_times_s: FxHashMap<(NodeId, u64), Vec<f64>>,
 }
 
 impl<'a> FleetIndex<'a> {
@@ -62,6 +64,7 @@ impl<'a> FleetIndex<'a> {
             contacts: Default::default(),
             observations: Default::default(),
             transfers,
+            multicast_times_s: Default::default(),
         };
         for (contact, row) in (0..).zip(&scenario.contacts) {
             for pair in [(row.node_a, row.node_b), (row.node_b, row.node_a)] {
@@ -74,6 +77,10 @@ impl<'a> FleetIndex<'a> {
                     line.event
                 {
                     index.observations.extend(catalog.find_by_prefix(id_prefix).map(|row| (alias, row)));
+                }
+                if let NodeEvent::MulticastSent { transmission, started_real_us, .. } = line.event {
+                    let times_s = index.multicast_times_s.entry((node, transmission)).or_default();
+                    times_s.push(clock.to_time_s(started_real_us));
                 }
                 if let Some((receiver, transfer)) = index.parse_transfer(node, line) {
                     index.transfers[receiver.index()].push(transfer);
@@ -97,9 +104,24 @@ impl<'a> FleetIndex<'a> {
         Some(contacts[index + usize::from(is_next)])
     }
 
+    /// Returns when the multicast `transmission` of `sender` began, which was complete at a receiver at `end_s`.
+    fn find_multicast_start_s(&self, sender: NodeId, transmission: u64, end_s: f64) -> Option<f64> {
+        let times_s = self.multicast_times_s.get(&(sender, transmission))?;
+        times_s.iter().copied().rfind(|time_s| *time_s <= end_s + self.tolerance_s)
+    }
+
     /// Returns the receiver and the transfer if `line` is the departure of one of the scenario's observations.
     fn parse_transfer(&self, sender: NodeId, line: &LoggedEvent) -> Option<(NodeId, SentTransfer)> {
-        let NodeEvent::TransferPolled { peer, id_prefix, ref range, priority, ranked_at, eligible_at, .. } = line.event
+        let NodeEvent::TransferPolled {
+            peer,
+            id_prefix,
+            ref range,
+            priority,
+            ranked_at,
+            eligible_at,
+            is_multicast,
+            ..
+        } = line.event
         else {
             return None;
         };
@@ -116,7 +138,7 @@ impl<'a> FleetIndex<'a> {
             ranked_s,
             eligible_s,
             size_bytes: range.len() as u32,
-            is_multicast: false,
+            is_multicast,
         };
         Some((peer, SentTransfer { sender, range: range.clone(), departure }))
     }
@@ -184,6 +206,15 @@ impl<'a> NodeReplay<'a> {
                 self.confirm_write(departure.observation, time_s);
                 self.recorder.record_departure(departure);
             }
+            NodeEvent::MulticastSent { ref peers, wire_bytes, started_real_us, .. } => {
+                let start_s = clock.to_time_s(started_real_us);
+                for contact in peers.iter().filter_map(|peer| index.find_contact(node, *peer, start_s)) {
+                    // A satellite notices the end of a contact only later.
+                    let end_s = index.scenario.contacts[contact as usize].end_s;
+                    let share = if time_s <= end_s { 1.0 } else { (end_s - start_s).max(0.0) / (time_s - start_s) };
+                    self.recorder.record_wire_bytes(contact, node, (share * wire_bytes as f64) as u64);
+                }
+            }
             NodeEvent::FirstPayloadReceived { peer } => {
                 self.recorder.record_first_payload(index.find_contact(node, peer, time_s)?, peer, time_s);
             }
@@ -195,6 +226,7 @@ impl<'a> NodeReplay<'a> {
                 is_duplicate,
                 first_byte_real_us,
                 last_byte_real_us,
+                transmission,
                 ..
             } => {
                 let is_archived = is_complete && index.scenario.get_role(node) == Role::Station;
@@ -203,10 +235,16 @@ impl<'a> NodeReplay<'a> {
                     self.recorder.record_lost(time_s, find_observation(alias)?);
                 }
                 let transfer = self.match_transfer((peer, find_observation(alias)?), range.start, time_s)?;
-                let period_s = [first_byte_real_us, last_byte_real_us].map(|real_us| clock.to_time_s(real_us));
+                let [start_s, end_s] = [first_byte_real_us, last_byte_real_us].map(|real_us| clock.to_time_s(real_us));
+                let multicast_s = transmission.and_then(|number| index.find_multicast_start_s(peer, number, end_s));
+                let period_s = multicast_s.map_or([start_s, end_s], |start_s| [start_s, end_s.max(start_s)]);
                 let duplicate_bytes = if is_duplicate { range.len() as u32 } else { 0 };
-                let arrival =
-                    Arrival { range: range.clone(), duplicate_bytes, ..self.build_arrival(transfer, period_s) };
+                let arrival = Arrival {
+                    range: range.clone(),
+                    duplicate_bytes,
+                    transmission,
+                    ..self.build_arrival(transfer, period_s)
+                };
                 self.record_reception(time_s, arrival, is_complete);
             }
             NodeEvent::HeadersStored { peer, arrived_real_us, ref aliases } => {

@@ -1,7 +1,7 @@
 //! The model of one satellite's beam: one rate and one queue for all that it sends to robots. It does no I/O.
 //!
 //! A packet crosses the beam first, and then the link of its receiver, which may still lose it. So a packet that a failed
-//! link never delivers costs the beam too, and a packet to a group would cross the beam once and then each member's link.
+//! link never delivers costs the beam too, and a packet to a group crosses the beam once and then each robot's link.
 
 use std::collections::BTreeMap;
 

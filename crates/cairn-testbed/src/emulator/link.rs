@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use cairn_model::fleet::NodeId;
 use cairn_model::plan::Contact;
 use parking_lot::Mutex;
@@ -12,6 +13,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::ScenarioClock;
 use super::beam::BeamChannel;
+use super::group::GroupOverride;
 use super::queue::{Queue, Rate};
 
 /// The IPv4 and UDP headers, which count against a link's rate and MTU.
@@ -31,11 +33,19 @@ pub struct LinkOverride {
     pub jitter_ms: f64,
     /// Larger packets vanish, without an ICMP message. It counts IP and UDP headers.
     pub mtu_bytes: usize,
+    pub group: GroupOverride,
 }
 
 impl Default for LinkOverride {
     fn default() -> Self {
-        Self { rate_factor: 1.0, loss: None, delay_ms: None, jitter_ms: 0.0, mtu_bytes: MTU_BYTES }
+        Self {
+            rate_factor: 1.0,
+            loss: None,
+            delay_ms: None,
+            jitter_ms: 0.0,
+            mtu_bytes: MTU_BYTES,
+            group: GroupOverride::default(),
+        }
     }
 }
 
@@ -72,6 +82,25 @@ pub(super) struct Link {
     is_air_time_shared: bool,
     /// The satellite and its beam, if the pair is a robot and such a satellite.
     pub beam: Option<(NodeId, Arc<Mutex<BeamChannel>>)>,
+}
+
+impl Direction {
+    /// Returns when a packet arrives whose air time ends at `sent_s`, or `None` if it is lost.
+    fn draw_arrival_s(&mut self, clock: &ScenarioClock, contact: &Contact, sent_s: f64) -> Option<f64> {
+        let LinkOverride { loss, delay_ms, jitter_ms, .. } = self.link_override;
+        if self.draw_event(loss.unwrap_or(f64::from(contact.loss))) {
+            return None;
+        }
+        let mut delay_ms = delay_ms.unwrap_or(contact.delay_ms.into());
+        if jitter_ms > 0.0 {
+            delay_ms += self.generator.random_range(0.0..jitter_ms);
+        }
+        Some(sent_s + delay_ms / 1e3 / clock.speed)
+    }
+
+    fn draw_event(&mut self, probability: f64) -> bool {
+        probability > 0.0 && self.generator.random::<f64>() < probability
+    }
 }
 
 fn get_direction_index(sender: NodeId, receiver: NodeId) -> usize {
@@ -120,6 +149,52 @@ impl Link {
         })
     }
 
+    /// Returns the index of the latest contact that has started at `now_s`.
+    fn find_contact(&self, clock: &ScenarioClock, now_s: f64) -> Option<usize> {
+        self.contacts.partition_point(|entry| clock.to_offset_s(entry.contact.start_at) <= now_s).checked_sub(1)
+    }
+
+    /// Returns the end of the contact that is open at `now_s`.
+    pub fn find_close_s(&self, clock: &ScenarioClock, now_s: f64) -> Option<f64> {
+        let contact = &self.contacts[self.find_contact(clock, now_s)?].contact;
+        Some(clock.to_offset_s(contact.end_at)).filter(|close_s| now_s < *close_s)
+    }
+
+    /// Passes each arrival of a group's `datagram`, which has left the beam of `satellite` at `sent_s`, to `deliver`. Only the
+    /// nodes know for whom it is, so it does not count in the link's [`Traffic`].
+    pub fn receive_from_group(
+        &mut self,
+        clock: &ScenarioClock,
+        sent_s: f64,
+        satellite: NodeId,
+        datagram: &Bytes,
+        mut deliver: impl FnMut(f64, Bytes),
+    ) {
+        let Some(index) = self.find_contact(clock, sent_s) else { return };
+        let contact = &self.contacts[index].contact;
+        let direction = &mut self.directions[get_direction_index(satellite, contact.get_peer(satellite))];
+        let LinkOverride { rate_factor, mtu_bytes, group, .. } = direction.link_override;
+        if datagram.len() + HEADER_BYTES > mtu_bytes
+            || direction.draw_event(1.0 - rate_factor)
+            || direction.draw_event(group.loss)
+        {
+            return;
+        }
+        for _ in 0..1 + usize::from(direction.draw_event(group.repeat_probability)) {
+            let arrival_s = direction.draw_arrival_s(clock, contact, sent_s);
+            let Some(arrival_s) = arrival_s.filter(|time_s| *time_s < clock.to_offset_s(contact.end_at)) else {
+                continue;
+            };
+            if direction.draw_event(group.alter_probability) {
+                let mut altered = datagram.to_vec();
+                altered[direction.generator.random_range(0..datagram.len())] ^= 1;
+                deliver(arrival_s, altered.into());
+            } else {
+                deliver(arrival_s, datagram.clone());
+            }
+        }
+    }
+
     /// Offers a datagram to the link at `now_s`. Returns the time at which it arrives, or `None` if it never does.
     pub fn transmit_packet(
         &mut self,
@@ -128,8 +203,8 @@ impl Link {
         sender: NodeId,
         datagram_bytes: usize,
     ) -> Option<f64> {
-        let started_count = self.contacts.partition_point(|entry| clock.to_offset_s(entry.contact.start_at) <= now_s);
-        let ScheduledContact { contact, traffic, .. } = &mut self.contacts[started_count.checked_sub(1)?];
+        let index = self.find_contact(clock, now_s)?;
+        let ScheduledContact { contact, traffic, .. } = &mut self.contacts[index];
         let direction_index = get_direction_index(sender, contact.get_peer(sender));
         let reverse_busy_until_s = self.directions[1 - direction_index].queue.busy_until_s;
         let (direction, traffic) = (&mut self.directions[direction_index], &mut traffic[direction_index]);
@@ -177,17 +252,9 @@ impl Link {
         }
         traffic.wire_bytes += wire_bytes as u64;
 
-        let loss = direction.link_override.loss.unwrap_or(f64::from(contact.loss));
-        if loss > 0.0 && direction.generator.random::<f64>() < loss {
-            traffic.lost_packet_count += 1;
-            return None;
-        }
-        let LinkOverride { delay_ms, jitter_ms, .. } = direction.link_override;
-        let mut delay_ms = delay_ms.unwrap_or(contact.delay_ms.into());
-        if jitter_ms > 0.0 {
-            delay_ms += direction.generator.random_range(0.0..jitter_ms);
-        }
-        Some(sent_s + delay_ms / 1e3 / clock.speed).filter(|arrival_s| *arrival_s < close_s)
+        let arrival_s = direction.draw_arrival_s(clock, contact, sent_s);
+        traffic.lost_packet_count += u64::from(arrival_s.is_none());
+        arrival_s.filter(|arrival_s| *arrival_s < close_s)
     }
 }
 

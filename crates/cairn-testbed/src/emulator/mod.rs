@@ -3,6 +3,7 @@
 //! Each node listens on a private loopback address, and its peers know it only by a public one, which the emulator
 //! owns. A datagram from A's private address to B's public address crosses the model of their link, and reaches B's
 //! private address from A's public one. Nodes see an ordinary network that is silent outside contacts.
+//! A satellite's datagram to its own public address goes to its multicast group: see [`group`].
 //!
 //! On several hosts, each has an emulator, and a datagram for another host's node goes through that host's emulator.
 //! The sender's host applies the link model, except that one host does so for both directions of a half-duplex link.
@@ -17,6 +18,7 @@
 mod beam;
 mod clock;
 mod fidelity;
+mod group;
 mod link;
 mod port;
 mod queue;
@@ -34,12 +36,14 @@ use std::thread::{self, JoinHandle};
 
 use cairn_model::fleet::NodeId;
 use cairn_model::plan::{Beam, Contact};
+use cairn_node::emulation::to_group_address;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use rustc_hash::FxHashMap;
 
 use beam::BeamChannel;
 pub use clock::ScenarioClock;
 pub use fidelity::{Fidelity, MAX_LAG_MS, MAX_LATE_SHARE, MAX_UNPLANNED_DROP_SHARE};
+pub use group::GroupOverride;
 use link::Link;
 pub use link::{HEADER_BYTES, LinkOverride, MTU_BYTES, Traffic};
 use port::Port;
@@ -53,6 +57,10 @@ struct Shared {
     node_count: usize,
     hosts: HostList,
     senders: FxHashMap<SocketAddr, NodeId>,
+    /// The local satellites whose beams can multicast, by the address of their multicast socket.
+    group_senders: FxHashMap<SocketAddr, NodeId>,
+    /// By satellite: the robots with which it has contacts on such a beam.
+    group_receivers: FxHashMap<NodeId, Vec<NodeId>>,
     links: FxHashMap<(NodeId, NodeId), Mutex<Link>>,
     /// By satellite. A thread that locks both a link and a beam locks the link first.
     beams: BTreeMap<NodeId, Arc<Mutex<BeamChannel>>>,
@@ -103,18 +111,25 @@ impl Emulator {
         for (index, contact) in contacts.iter().enumerate() {
             schedules.entry(get_pair_key(contact.node_a, contact.node_b)).or_default().push((index, *contact));
         }
-        let mut beams = BTreeMap::new();
+        let (mut beams, mut group_receivers) = (BTreeMap::new(), FxHashMap::<_, Vec<_>>::default());
         let create_link = |((low, high), schedule)| {
             let mut link = Link::new(schedule, payload_scale, seed);
             link.beam = [(low, high), (high, low)].into_iter().find_map(|(sender, receiver)| {
-                let channel = BeamChannel::new(find_beam(sender, receiver)?, payload_scale);
+                let beam = find_beam(sender, receiver)?;
+                if beam.is_multicast && hosts.is_local(sender) {
+                    group_receivers.entry(sender).or_default().push(receiver);
+                }
+                let channel = BeamChannel::new(beam, payload_scale);
                 Some((sender, beams.entry(sender).or_insert(Arc::new(Mutex::new(channel))).clone()))
             });
             ((low, high), Mutex::new(link))
         };
         let links = schedules.into_iter().map(create_link).collect();
         let local_nodes = (0..node_count as u16).map(NodeId).filter(|node| hosts.is_local(*node));
+        let get_group_address = |node: NodeId| to_group_address(ports[node.index()].private_address);
         let shared = Arc::new(Shared {
+            group_senders: group_receivers.keys().map(|node| (get_group_address(*node), *node)).collect(),
+            group_receivers,
             senders: local_nodes.map(|node| (ports[node.index()].private_address, node)).collect(),
             ports: ports.into_iter().map(RwLock::new).collect(),
             node_count,

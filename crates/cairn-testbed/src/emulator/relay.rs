@@ -12,9 +12,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cairn_model::fleet::NodeId;
+use cairn_node::emulation::to_group_address;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit};
 
-use super::tunnel::{decode_datagram, encode_header};
+use super::group::transmit_to_group;
+use super::tunnel::{Flow, decode_datagram, encode_header};
 use super::{Fidelity, ScenarioClock, Shared};
 
 /// The egress threads' period while packets are in flight, which bounds the lag on an idle machine.
@@ -24,8 +26,7 @@ const MAX_DATAGRAM_BYTES: usize = 65_507;
 
 pub(super) struct Packet {
     arrival_s: f64,
-    sender: NodeId,
-    receiver: NodeId,
+    flow: Flow,
     bytes: Bytes,
 }
 
@@ -65,36 +66,48 @@ fn shape_message(shared: &Shared, port_index: usize, message: &RecvMeta, bytes: 
     // With the kernel's timestamp, a delay of this thread shows as lag and not as a burst that overflows the queue.
     let now_s = message.timestamp.map_or_else(|| clock.get_elapsed_s(), |timestamp| clock.get_arrival_s(timestamp));
     let bytes = Bytes::copy_from_slice(bytes);
+    let mut push_packet = |flow @ Flow { sender, receiver, .. }: Flow, arrival_s, bytes| {
+        let index = (sender.index() + receiver.index() + usize::from(sender > receiver)) % batches.len();
+        batches[index].push(Packet { arrival_s, flow, bytes });
+    };
+    let satellite = shared.group_senders.get(&message.addr).filter(|satellite| satellite.index() == port_index);
     for datagram in bytes.chunks(message.stride.max(1)) {
-        let Some((sender, receiver, datagram)) = parse_datagram(shared, port_index, message, datagram) else {
+        if let Some(&sender) = satellite {
+            transmit_to_group(
+                shared,
+                clock,
+                now_s,
+                sender,
+                &bytes.slice_ref(datagram),
+                |receiver, arrival_s, bytes| {
+                    push_packet(Flow { sender, receiver, is_to_group: true }, arrival_s, bytes);
+                },
+            );
             continue;
-        };
+        }
+        let Some((flow, datagram)) = parse_datagram(shared, port_index, message, datagram) else { continue };
+        let Flow { sender, receiver, .. } = flow;
         let Some(mut link) = shared.lock_link(sender, receiver) else { continue };
         let is_shaped_here = shared.hosts.is_local(link.get_shaping_node(sender, receiver));
         let arrival_s =
             if is_shaped_here { link.transmit_packet(clock, now_s, sender, datagram.len()) } else { Some(now_s) };
-        let batch = &mut batches[(sender.index() + receiver.index() + usize::from(sender > receiver)) % batches.len()];
-        batch.extend(arrival_s.map(|arrival_s| Packet {
-            arrival_s,
-            sender,
-            receiver,
-            bytes: bytes.slice_ref(datagram),
-        }));
+        arrival_s.into_iter().for_each(|arrival_s| push_packet(flow, arrival_s, bytes.slice_ref(datagram)));
     }
 }
 
-/// Returns the sender, the receiver and the content, unless the datagram comes from an address that may not send it.
+/// Returns the flow and the content, unless the datagram comes from an address that may not send it.
 fn parse_datagram<'a>(
     shared: &Shared,
     port_index: usize,
     message: &RecvMeta,
     datagram: &'a [u8],
-) -> Option<(NodeId, NodeId, &'a [u8])> {
+) -> Option<(Flow, &'a [u8])> {
     if port_index < shared.node_count {
-        return Some((*shared.senders.get(&message.addr)?, NodeId(port_index as u16), datagram));
+        let (sender, receiver) = (*shared.senders.get(&message.addr)?, NodeId(port_index as u16));
+        return Some((Flow { sender, receiver, is_to_group: false }, datagram));
     }
-    decode_datagram(datagram).filter(|(sender, receiver, _)| {
-        shared.hosts.get_address(*sender) == message.addr && shared.hosts.is_local(*receiver)
+    decode_datagram(datagram).filter(|(flow, _)| {
+        shared.hosts.get_address(flow.sender) == message.addr && shared.hosts.is_local(flow.receiver)
     })
 }
 
@@ -130,14 +143,15 @@ pub(super) fn run_egress(shared: &Shared, queue: &Receiver<Vec<Packet>>) {
 /// Sends each run of equally long packets of one direction with one system call.
 fn send_packets(shared: &Shared, clock: &ScenarioClock, packets: &mut [Packet], contents: &mut Vec<u8>) -> Fidelity {
     let mut fidelity = Fidelity::default();
-    packets.sort_by_key(|packet| (packet.sender, packet.receiver));
-    let get_run_key = |packet: &Packet| (packet.sender, packet.receiver, packet.bytes.len());
+    packets.sort_by_key(|packet| packet.flow);
+    let get_run_key = |packet: &Packet| (packet.flow, packet.bytes.len());
     for run in packets.chunk_by(|left, right| get_run_key(left) == get_run_key(right)) {
-        let (sender, receiver, datagram_bytes) = get_run_key(&run[0]);
+        let (flow @ Flow { sender, receiver, is_to_group }, datagram_bytes) = get_run_key(&run[0]);
         let (port_index, destination, header) = if shared.hosts.is_local(receiver) {
-            (sender.index(), shared.ports[receiver.index()].read().private_address, &[][..])
+            let address = shared.ports[receiver.index()].read().private_address;
+            (sender.index(), if is_to_group { to_group_address(address) } else { address }, &[][..])
         } else {
-            (shared.node_count, shared.hosts.get_address(receiver), &encode_header(sender, receiver)[..])
+            (shared.node_count, shared.hosts.get_address(receiver), &encode_header(flow)[..])
         };
         let port = shared.ports[port_index].read();
         let segment_bytes = header.len() + datagram_bytes;

@@ -4,8 +4,17 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use cairn_model::fleet::NodeId;
 
-/// The sender's and the receiver's index, big-endian, before each datagram.
-const TUNNEL_HEADER_BYTES: usize = 4;
+/// Before each datagram: the sender's and the receiver's index, big-endian, and 1 if it was sent to a group.
+const TUNNEL_HEADER_BYTES: usize = 5;
+
+/// The ends of a datagram.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Flow {
+    pub sender: NodeId,
+    pub receiver: NodeId,
+    /// Whether it goes to the receiver's multicast socket.
+    pub is_to_group: bool,
+}
 
 /// Nodes are assigned to hosts round-robin, which gives each host an equal share of each role.
 pub fn get_host_index(node: NodeId, host_count: usize) -> usize {
@@ -37,13 +46,14 @@ impl HostList {
     }
 }
 
-pub(super) fn encode_header(sender: NodeId, receiver: NodeId) -> [u8; TUNNEL_HEADER_BYTES] {
-    (u32::from(sender.0) << 16 | u32::from(receiver.0)).to_be_bytes()
+pub(super) fn encode_header(Flow { sender, receiver, is_to_group }: Flow) -> [u8; TUNNEL_HEADER_BYTES] {
+    let [[sender_high, sender_low], [receiver_high, receiver_low]] = [sender, receiver].map(|it| it.0.to_be_bytes());
+    [sender_high, sender_low, receiver_high, receiver_low, is_to_group.into()]
 }
 
-/// Returns the sender, the receiver and the node's datagram, which is not empty.
-pub(super) fn decode_datagram(datagram: &[u8]) -> Option<(NodeId, NodeId, &[u8])> {
-    let (header, body) = datagram.split_first_chunk().filter(|(_, body)| !body.is_empty())?;
-    let header = u32::from_be_bytes(*header);
-    Some((NodeId((header >> 16) as u16), NodeId(header as u16), body))
+/// Returns the flow and the node's datagram, which is not empty.
+pub(super) fn decode_datagram(datagram: &[u8]) -> Option<(Flow, &[u8])> {
+    let (header, body) = datagram.split_first_chunk::<TUNNEL_HEADER_BYTES>().filter(|(_, body)| !body.is_empty())?;
+    let [sender, receiver] = [0, 2].map(|index| NodeId(u16::from_be_bytes([header[index], header[index + 1]])));
+    Some((Flow { sender, receiver, is_to_group: header[4] == 1 }, body))
 }

@@ -12,26 +12,30 @@ use crate::network::{Network, build_contact, declare_intent, put_observation};
 use crate::transport::{DAY_S, get_traffic, wait_for_payload};
 use crate::{STORAGE_BYTES, wait_until};
 
-const SATELLITE: NodeId = NodeId(0);
+pub const SATELLITE: NodeId = NodeId(0);
 const STATION: NodeId = NodeId(1);
 /// That of [`build_contact`], in bytes per second.
 const CONTACT_RATE: f64 = 250_000.0;
 
-fn iter_robots(robot_count: u16) -> impl Iterator<Item = NodeId> {
+pub fn iter_robots(robot_count: u16) -> impl Iterator<Item = NodeId> {
     (2..2 + robot_count).map(NodeId)
 }
 
 /// Returns a network in real time, in which all robots see the satellite all day.
 fn create_network(robot_count: u16, down_bps: u64, loss: f32) -> Network {
+    create_network_with_beam(robot_count, Beam { down_bps, is_multicast: false }, loss)
+}
+
+pub fn create_network_with_beam(robot_count: u16, beam: Beam, loss: f32) -> Network {
     let roles = [Role::Satellite, Role::Station].into_iter().chain(iter_robots(robot_count).map(|_| Role::Robot));
     let build_pass = |robot| Contact { loss, ..build_contact(robot, SATELLITE, 0..DAY_S) };
     let mut contacts = Vec::from_iter(iter_robots(robot_count).map(build_pass));
     contacts.push(build_contact(SATELLITE, STATION, 2 * DAY_S..3 * DAY_S));
-    let beams = [(SATELLITE, Beam { down_bps, is_multicast: false })].into();
+    let beams = [(SATELLITE, beam)].into();
     Network::create_with_beams(&Vec::from_iter(roles.map(|role| (role, STORAGE_BYTES))), &contacts, beams, 1.0)
 }
 
-fn get_beam_traffic(network: &Network) -> Traffic {
+pub fn get_beam_traffic(network: &Network) -> Traffic {
     network.emulator.list_beam_traffic()[0].1
 }
 

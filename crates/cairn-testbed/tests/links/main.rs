@@ -8,6 +8,7 @@ mod dialing;
 mod discovery;
 mod lasting_links;
 mod loss;
+mod multicast;
 mod network;
 mod puts;
 mod stalled_disk;

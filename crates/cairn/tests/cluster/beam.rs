@@ -33,6 +33,7 @@ fn build_scenario(robot_count: u16, pass_s: Range<f64>, beam: Beam) -> Scenario 
 /// `tolerance` is the share by which the payload per byte of the beam, and the beam's use, may differ from the simulator's.
 async fn compare_with_simulator(scenario: Scenario, tolerance: f64) {
     let _cores = reserve_cores().await;
+    let is_multicast = scenario.beams.values().any(|beam| beam.is_multicast);
     let simulated = simulate_scenario(&scenario, &SimulationOptions::default()).unwrap().report;
     let options = ClusterOptions { is_traced: true, ..ClusterOptions::new(EXECUTABLE) };
     let outcome = Cluster::start(scenario, options).await.unwrap().run_scenario().await.unwrap();
@@ -45,6 +46,8 @@ async fn compare_with_simulator(scenario: Scenario, tolerance: f64) {
         let [expected, actual] = [&simulated, &outcome.report].map(|report| report.get_figure(key).unwrap());
         assert!(actual >= expected * (1.0 - tolerance), "{key} is {actual} on the cluster and {expected} simulated");
     }
+    let mut transfers = outcome.run.transfers.iter().flatten();
+    assert_eq!(transfers.any(|transfer| transfer.transmission.is_some()), is_multicast);
     let downlinks = outcome.run.links.iter().filter(|link| link.sender.index() == outcome.run.links.len() / 2);
     assert_eq!(downlinks.filter(|link| link.first_payload_s.is_some()).count(), outcome.run.links.len() / 2);
 }
@@ -52,6 +55,18 @@ async fn compare_with_simulator(scenario: Scenario, tolerance: f64) {
 #[tokio::test(flavor = "multi_thread")]
 async fn twelve_robots_share_a_beam_as_in_the_simulator() {
     compare_with_simulator(build_scenario(12, 4.0..24.0, Beam { down_bps: 3_000_000, is_multicast: false }), 0.2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn twelve_robots_share_multicasts_as_in_the_simulator() {
+    compare_with_simulator(build_scenario(12, 4.0..24.0, Beam { down_bps: 3_000_000, is_multicast: true }), 0.2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "a measurement of two minutes, which needs six cores and 8 GB of temporary files"]
+async fn hundred_robots_share_multicasts_as_in_the_simulator() {
+    compare_with_simulator(build_scenario(100, 20.0..100.0, Beam { down_bps: 8_200_000, is_multicast: true }), 0.1)
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
