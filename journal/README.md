@@ -113,6 +113,10 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 
 - [The manifest and plans as self-contained pages](manifest-and-plans.md). Partly superseded by [operator-mistakes](operator-mistakes.md).
 - [A signed root lists the manifest's pages](manifest-root.md)
+- [A signing key that the root key can replace](signing-key.md)
+- [A new fleet succeeds one whose root key has leaked](successor-fleet.md)
+- [One key in two processes](concurrent-runs.md)
+- [A node that is limited to its planned contacts](planned-contacts-only.md)
 - [A claim counts only under the manifest that it was made under](claims-need-their-manifest.md)
 - [Every page that changes the manifest is relayed](manifest-as-function-of-pages.md)
 - [Operators' mistakes](operator-mistakes.md)

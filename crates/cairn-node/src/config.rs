@@ -80,6 +80,11 @@ pub struct LinkConfig {
     pub multicast_address: Option<SocketAddr>,
     #[serde(default, skip_serializing_if = "DiscoveryConfig::is_empty")]
     pub discovery: DiscoveryConfig,
+    /// Limits the node to the times and rates of its published contacts. A robot whose provider forwards at all times otherwise sends
+    /// several times its booked volume. It is off by default, because early, late and unplanned passes then go unused, and a wrong
+    /// clock or plan costs a day. Turn it on where the provider bills by the byte. See journal/planned-contacts-only.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub planned_contacts_only: bool,
 }
 
 /// Where to look for peers that no plan announces. Robots that meet then exchange data, and a dock is used at its full
@@ -178,6 +183,7 @@ impl Config {
             event_log: None,
             is_event_log_synced: false,
             link: LinkConfig {
+                planned_contacts_only: false,
                 listen: (Ipv4Addr::UNSPECIFIED, 0).into(),
                 multicast_address: None,
                 discovery: DiscoveryConfig::default(),
@@ -250,6 +256,12 @@ impl Config {
         }
         if !listen.ip().is_loopback() && tls.is_none() {
             return reject("api.listen", format!("{listen} is not a loopback address, so [api.tls] is required"));
+        }
+        if self.link.planned_contacts_only && !self.link.discovery.is_empty() {
+            return reject(
+                "link.planned_contacts_only",
+                "true excludes link.discovery, whose links no plan has".into(),
+            );
         }
         if !self.link.discovery.interfaces.is_empty() && !self.link.listen.ip().is_unspecified() {
             let problem = format!("need an unspecified IP address in link.listen, which is {}", self.link.listen);
@@ -449,6 +461,11 @@ tokens = [{ secret = "0123456789abcdef", scope = "write" }]
             ("[link]", "max_payload_bytes = 0\n[link]", ["line 4", "max_payload_bytes 0"]),
             ("[api]", "[api]\nlisten = \"0.0.0.0:80\"", ["line 7", "api.listen 0.0.0.0:80"]),
             ("0123456789abcdef", "short", ["line 7", "api.tokens entry 1"]),
+            (
+                "[api]",
+                "planned_contacts_only = true\ndiscovery.addresses = [\"dock:1\"]\n[api]",
+                ["line 6", "link.discovery"],
+            ),
             ("[api]", "discovery.addresses = [\"dock\"]\n[api]", ["line 6", "HOST:PORT"]),
             ("0.0.0.0:7701\"", "127.0.0.1:7701\"\ndiscovery.interfaces = [\"lo\"]", ["line 6", "link.listen"]),
             ("[link]", "[tuning]\narchive_weight = nan\n[link]", ["tuning", "archive_weight NaN"]),

@@ -138,7 +138,15 @@ impl Daemon {
         let links = {
             let _context = runtime.enter();
             let (discovery, multicast_address) = (config.link.discovery, config.link.multicast_address);
-            let settings = LinkSettings { sockets, tls, discovery, multicast_address, emulation: config.emulation };
+            let planned_contacts_only = config.link.planned_contacts_only;
+            let settings = LinkSettings {
+                sockets,
+                tls,
+                discovery,
+                multicast_address,
+                planned_contacts_only,
+                emulation: config.emulation,
+            };
             LinkManager::new(handle.clone(), settings)?
         };
         let first_contacts = (role == Role::Station).then(|| FirstContacts::load(&config.data_directory));
@@ -221,7 +229,7 @@ fn build_snapshot(assembler: &Assembler) -> Snapshot {
 }
 
 fn build_manifest_publisher(reporter: Reporter, keyring: Arc<Keyring>) -> impl Fn(Bytes) {
-    move |bytes| match decode_record_file(bytes, &*keyring) {
+    move |bytes| match decode_record_file(bytes, &keyring.get_operator_keys()) {
         Ok(records) => reporter.submit_command(|driver| {
             driver.start_request(|request| Event::OperatorRecordsPublished { request, records }, oneshot::channel().0)
         }),

@@ -14,7 +14,7 @@ use cairn_model::alias::{AliasSet, StreamId};
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::geometry::estimate_cell_count;
 use cairn_model::message::Message;
-use cairn_model::record::Record;
+use cairn_model::record::{Record, Signer};
 use cairn_model::storage::Transaction;
 use cairn_store::StoreError;
 use tokio::sync::{Semaphore, oneshot};
@@ -23,6 +23,7 @@ use crate::area_intents::list_moved_intents;
 use crate::capacity::TieredBytes;
 use crate::event_log::NodeEvent;
 use crate::first_contacts::FirstContacts;
+use crate::fleet::delegation::get_delegation_key;
 use crate::fleet::{Assembler, Changes, ReceivedManifest};
 use crate::handle::{NodeHandle, Pass, Refusal, Snapshot};
 use crate::headers::{send_headers, write_headers};
@@ -103,8 +104,11 @@ impl Driver {
             replies: HashMap::new(),
             next_request: 0,
         };
+        // A link can open before the first tick, and its health record is the last for ten minutes.
+        driver.update_driver_report();
         driver.identify_streams();
         driver.update_superseded_pages();
+        driver.remove_void_records();
         driver.prune_unlisted_peers(false);
         driver.perform_actions();
         driver.update_area_intents();
@@ -183,7 +187,10 @@ impl Driver {
         self.handle.reporter.clock.to_real_duration(interval_ms).max(MIN_REAL_TICK_INTERVAL)
     }
 
-    pub fn handle_event(&mut self, event: Event) {
+    pub fn handle_event(&mut self, mut event: Event) {
+        if let Event::OperatorRecordsPublished { records, .. } = &mut event {
+            self.prepare_pages(records);
+        }
         if let Event::Message { peer, ref bytes } = event
             && self.unaccepted_peers.contains(&peer)
             && !matches!(Message::parse(bytes.clone()), Ok(Some(Message::Request(_))))
@@ -206,6 +213,14 @@ impl Driver {
             pages.into_iter().for_each(|action| self.perform_action(action));
             self.apply_operator_changes();
         }
+    }
+
+    /// Lets the state machine verify `pages` under a delegation among them, and forward that first. Removes the void ones, which a
+    /// bundle or an archive can have.
+    fn prepare_pages(&self, pages: &mut Vec<Record>) {
+        self.handle.keyring.update_delegation(&*pages);
+        pages.retain(|page| !self.handle.keyring.is_void(page.key, page.version));
+        pages.sort_by_key(|page| page.key != get_delegation_key());
     }
 
     /// Completes the retractions for the streams that `event` has added to the store, before the state machine decides on them.
@@ -527,6 +542,7 @@ impl Driver {
         let Changes { fleet, plan } = self.assembler.take_changes();
         if fleet.is_some() || plan.is_some() {
             self.update_snapshot(|snapshot, _| snapshot.operator_pages = self.assembler.get_pages());
+            self.remove_void_records();
         }
         if fleet.is_some() {
             tracing::info!(manifest_number = self.assembler.get_manifest_number(), "applied manifest pages");
@@ -551,6 +567,11 @@ impl Driver {
         self.update_snapshot(|snapshot, _| (snapshot.fleet, snapshot.manifest_number) = (fleet.clone(), number));
         self.handle_event(Event::FleetChanged { fleet });
         self.prune_unlisted_peers(false);
+    }
+
+    fn remove_void_records(&mut self) {
+        let pages = self.assembler.get_pages();
+        self.node.remove_void_records(|record| pages.iter().any(|page| page == record));
     }
 
     /// A superseded page can arrive without any transaction, so it is saved here too.

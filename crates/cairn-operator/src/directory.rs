@@ -1,12 +1,14 @@
-//! The operator's directory: the signing key, the current manifest and plan, and the bundles.
+//! The operator's directory: the keys, the current manifest and plan, and the bundles.
 //!
 //! The signed records are the only state, so what the operator edits is exactly what nodes decode. This module opens
 //! the directory, enrols nodes and keeps the bundles current.
 
 mod changes;
+mod keys;
 mod plans;
 mod pull;
 mod staging;
+mod succession;
 
 use std::collections::HashSet;
 use std::fs::File;
@@ -19,9 +21,8 @@ use cairn_model::fleet::{Fleet, MAX_NODE_COUNT, NodeId, Role};
 use cairn_model::record::{Audience, Record};
 use cairn_node::address::LinkAddress;
 use cairn_node::config::Config;
-use cairn_node::fleet::Keyring;
 use cairn_node::fleet::bundle::{CA_FILE, CERTIFICATE_FILE, CONFIG_FILE, KEY_FILE, MANIFEST_FILE, PLAN_FILE};
-use cairn_node::fleet::certificates::read_key;
+use cairn_node::fleet::delegation::{GENERATION_SPAN, find_generation, get_generation, is_void};
 use cairn_node::fleet::files::{link_file, replace_file};
 use cairn_node::fleet::manifest::{FleetSettings, Manifest, MemberEntry, has_exact_areas};
 use cairn_node::fleet::pages::{FileVersion, PageSet, Section, encode_record_file, read_record_file};
@@ -31,11 +32,12 @@ use cairn_store::Store;
 use ed25519_dalek::SigningKey;
 use rayon::prelude::*;
 
+use self::keys::DirectoryKeys;
+pub use self::keys::{ROOT_KEY_FILE, SIGNING_KEY_FILE};
 pub use self::plans::{PlanDraft, QueuedPlans};
 pub use self::pull::{DroppedPlan, PullReport};
-use crate::authority::{CertificateAuthority, encode_key, generate_key};
+use crate::authority::{encode_key, generate_key};
 
-const OPERATOR_KEY_FILE: &str = "operator.key";
 const LOCK_FILE: &str = ".lock";
 const BUNDLES_DIRECTORY: &str = "bundles";
 const MAX_NAME_BYTES: usize = 64;
@@ -53,8 +55,7 @@ pub struct Enrolment {
 /// Each change is durable, and in the bundles that are still in the directory, when its method returns.
 pub struct Operator {
     directory: PathBuf,
-    keyring: Keyring,
-    authority: CertificateAuthority,
+    keys: DirectoryKeys,
     manifest: Manifest,
     manifest_pages: PageSet,
     plan_pages: PageSet,
@@ -65,43 +66,52 @@ pub struct Operator {
 impl Operator {
     pub fn create(directory: &Path, settings: FleetSettings) -> Result<Self> {
         let manifest = Manifest::new(settings)?;
-        ensure!(!Self::exists(directory), "{} already holds a fleet", directory.display());
-        std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
-        replace_file(&directory.join(OPERATOR_KEY_FILE), encode_key(&generate_key())?.as_bytes())?;
-        let mut operator = Self::lock_directory(directory)?;
-        replace_file(&directory.join(CA_FILE), operator.authority.certificate_pem.as_bytes())?;
+        let mut operator = Self::create_root_key(directory)?;
         operator.commit_manifest(manifest, operator.choose_manifest_number())?;
         Ok(operator)
     }
 
+    /// Returns a directory that has no manifest yet.
+    fn create_root_key(directory: &Path) -> Result<Self> {
+        ensure!(!Self::exists(directory), "{} already holds a fleet", directory.display());
+        std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+        replace_file(&directory.join(ROOT_KEY_FILE), encode_key(&generate_key())?.as_bytes())?;
+        let operator = Self::lock_directory(directory)?;
+        operator.write_ca_certificate()?;
+        Ok(operator)
+    }
+
+    fn write_ca_certificate(&self) -> Result<()> {
+        replace_file(&self.directory.join(CA_FILE), self.keys.require_authority()?.certificate_pem.as_bytes())
+    }
+
     pub fn exists(directory: &Path) -> bool {
-        [OPERATOR_KEY_FILE, MANIFEST_FILE].iter().any(|name| directory.join(name).exists())
+        [ROOT_KEY_FILE, SIGNING_KEY_FILE, MANIFEST_FILE].iter().any(|name| directory.join(name).exists())
     }
 
     /// Waits while another process has the directory open.
     pub fn open(directory: &Path) -> Result<Self> {
         let mut operator = Self::lock_directory(directory)?;
-        operator.manifest_pages = read_record_file(&directory.join(MANIFEST_FILE), &operator.keyring)?;
-        operator.plan_pages = read_record_file(&directory.join(PLAN_FILE), &operator.keyring)?;
+        operator.manifest_pages = operator.read_pages(MANIFEST_FILE)?;
+        operator.plan_pages = operator.read_pages(PLAN_FILE)?;
         operator.manifest = Manifest::decode(&operator.manifest_pages)?;
         operator.move_staged_bundles()?;
         Ok(operator)
     }
 
+    /// Read the manifest first, because its delegation verifies the plan.
+    fn read_pages(&mut self, file_name: &str) -> Result<PageSet> {
+        let pages: PageSet = read_record_file(&self.directory.join(file_name), &self.keys.public_keys)?;
+        pages.iter().for_each(|page| self.keys.public_keys.update_delegation(page));
+        Ok(pages)
+    }
+
     fn lock_directory(directory: &Path) -> Result<Self> {
-        let key_path = directory.join(OPERATOR_KEY_FILE);
-        ensure!(
-            key_path.exists() || !directory.join(MANIFEST_FILE).exists(),
-            "{} is missing; restore it from a backup, because no other key can sign for this fleet",
-            key_path.display()
-        );
-        ensure!(key_path.exists(), "{} does not exist; `cairn fleet init` creates it", key_path.display());
+        DirectoryKeys::check_presence(directory)?;
         let lock = acquire_lock(&directory.join(LOCK_FILE))?;
-        let key = read_key(&key_path)?;
         Ok(Self {
             directory: directory.into(),
-            authority: CertificateAuthority::new(&key)?,
-            keyring: Keyring::new(key.clone(), key.verifying_key()),
+            keys: DirectoryKeys::read_files(directory)?,
             manifest: Manifest::default(),
             manifest_pages: PageSet::default(),
             plan_pages: PageSet::default(),
@@ -151,6 +161,7 @@ impl Operator {
     /// A data directory inside the bundle is initialised. Any other is a path on the node's own machine, and needs
     /// [`cairn_node::fleet::initialize_data_directory`] there.
     pub fn add_nodes(&mut self, enrolments: Vec<Enrolment>) -> Result<()> {
+        self.keys.require_authority()?;
         let mut manifest = self.manifest.clone();
         let nodes = manifest.members.len()..manifest.members.len() + enrolments.len();
         ensure!(nodes.end <= MAX_NODE_COUNT, "{} nodes exceed the limit of {MAX_NODE_COUNT}", nodes.end);
@@ -191,52 +202,54 @@ impl Operator {
 
     /// Returns the number that the next manifest gets.
     fn choose_manifest_number(&self) -> u64 {
-        choose_next_number(&self.manifest_pages)
+        choose_next_number(self.get_manifest_number())
     }
 
     /// Signs only the pages that differ, so that a revocation does not resend the areas. Changed areas are signed as a whole.
+    /// A void page counts as different.
     fn commit_manifest(&mut self, manifest: Manifest, number: u64) -> Result<()> {
         ensure!(!self.manifest_pages.iter().any(Manifest::has_unknown_fields), "the manifest {LATER_RELEASE_MESSAGE}");
         let mut pages = self.manifest_pages.clone();
-        let list_bodies =
-            |section| self.manifest_pages.iter_section(section, Audience::All).map(Record::body).collect();
-        let sign_page = |section: Section, page_index, body: &[u8]| {
-            Record::sign(section.get_key(Audience::All, page_index), number, body, &self.keyring)
-        };
+        let generation = find_generation(&pages);
+        pages.retain_pages(|page| !is_void(page.key, page.version, generation));
+        let count_pages = |section| self.manifest_pages.iter_section(section, Audience::All).count();
+        let sign_page = |key, body: &[u8]| self.keys.sign_page(key, number, body, &self.manifest_pages);
         for (section, mut bodies) in manifest.encode_sections() {
-            let previous: Vec<_> = list_bodies(section);
             // Records are never deleted, so a section that shrinks gets empty pages.
-            bodies.resize(bodies.len().max(previous.len()), Vec::new());
+            bodies.resize(bodies.len().max(count_pages(section)), Vec::new());
             for (body, page_index) in bodies.iter().zip(0..) {
-                if previous.get(usize::from(page_index)).is_none_or(|previous| previous != body) {
-                    pages.insert(sign_page(section, page_index, body));
+                let key = section.get_key(Audience::All, page_index);
+                if pages.get(key).is_none_or(|previous| previous.body() != body) {
+                    pages.insert(sign_page(key, body)?);
                 }
             }
         }
         // A station judges areas by the numbers of their pages, so an old backup's must keep theirs.
-        if !has_exact_areas(&self.manifest_pages, &manifest) {
-            for (body, page_index) in manifest.encode_areas(list_bodies(Section::Areas).len()).iter().zip(0..) {
-                pages.insert(sign_page(Section::Areas, page_index, body));
+        if !has_exact_areas(&pages, &manifest) {
+            for (body, page_index) in manifest.encode_areas(count_pages(Section::Areas)).iter().zip(0..) {
+                pages.insert(sign_page(Section::Areas.get_key(Audience::All, page_index), body)?);
             }
         }
         for (key, body) in manifest.encode_revocations(&self.manifest_pages) {
-            pages.insert(Record::sign(key, number, &body, &self.keyring));
+            pages.insert(sign_page(key, &body)?);
         }
-        self.sign_root(&mut pages, number);
+        self.sign_root(&mut pages, number)?;
         // The plan file's version closes the directory to the first release, before the manifest can have later fields.
         self.write_plan_file(&self.plan_pages)?;
         replace_file(&self.directory.join(MANIFEST_FILE), &encode_record_file(FileVersion::One, pages.iter()))?;
+        pages.iter().for_each(|page| self.keys.public_keys.update_delegation(page));
         (self.manifest, self.manifest_pages) = (manifest, pages);
         self.update_bundles(|directory, _, _| self.link_shared_file(directory, MANIFEST_FILE))
     }
 
     /// Adds a root unless `pages` has one that lists them. A manifest that only lacked its root keeps its number.
-    fn sign_root(&self, pages: &mut PageSet, next_number: u64) {
+    fn sign_root(&self, pages: &mut PageSet, next_number: u64) -> Result<()> {
         let (body, root) = (encode_root(pages), pages.get(get_root_key()));
         if root.is_none_or(|root| root.body() != body) {
             let number = Some(pages.get_number()).filter(|number| root.is_none_or(|root| root.version < *number));
-            pages.insert(Record::sign(get_root_key(), number.unwrap_or(next_number), &body, &self.keyring));
+            pages.insert(self.keys.sign_page(get_root_key(), number.unwrap_or(next_number), &body, pages)?);
         }
+        Ok(())
     }
 
     /// Bundles have their own slices, so no node reads this file.
@@ -263,7 +276,7 @@ impl Operator {
 
     fn write_credentials(&self, bundle_directory: &Path, node: NodeId, key: &SigningKey) -> Result<()> {
         replace_file(&bundle_directory.join(KEY_FILE), encode_key(key)?.as_bytes())?;
-        let certificate = self.authority.issue_certificate(node, key)?;
+        let certificate = self.keys.require_authority()?.issue_certificate(node, key)?;
         replace_file(&bundle_directory.join(CERTIFICATE_FILE), certificate.as_bytes())?;
         self.link_shared_file(bundle_directory, CA_FILE)
     }
@@ -290,10 +303,11 @@ fn append_key(member: &mut MemberEntry) -> SigningKey {
     key
 }
 
-/// Numbers follow the Unix time in seconds. A plain counter would repeat after the directory is restored from a backup,
-/// and nodes would silently ignore the repeated number.
-fn choose_next_number(pages: &PageSet) -> u64 {
-    (pages.get_number() + 1).max(std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs())
+/// Within the generation of `previous`, numbers follow the Unix time in seconds. A plain counter would repeat after the
+/// directory is restored from a backup, and nodes would silently ignore the repeated number.
+fn choose_next_number(previous: u64) -> u64 {
+    let now_s = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    previous.saturating_add(1).max((get_generation(previous) * GENERATION_SPAN).saturating_add(now_s))
 }
 
 /// A name is also the name of a directory.

@@ -16,4 +16,6 @@ pub mod table;
 mod authority;
 mod directory;
 
-pub use directory::{DroppedPlan, Enrolment, Operator, PlanDraft, PullReport, QueuedPlans};
+pub use directory::{
+    DroppedPlan, Enrolment, Operator, PlanDraft, PullReport, QueuedPlans, ROOT_KEY_FILE, SIGNING_KEY_FILE,
+};

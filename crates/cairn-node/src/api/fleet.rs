@@ -4,7 +4,6 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use cairn_client::{AreaCollection, AreaFeature, AreaProperties, Fleet, GeoJsonType, Kind, OperatorRecords};
-use cairn_model::fleet::NodeId;
 use cairn_model::geometry::format_geometry;
 use cairn_model::record::Record;
 use cairn_store::Store;
@@ -70,23 +69,26 @@ pub async fn list_records(api: Api) -> ApiResult<Response> {
 /// Publish signed operator records
 ///
 /// The node applies those that address it, and spreads all of them over its links. Needs the `admin` scope.
-/// Status 409: the records do not descend from the manifest or plan in force, and none was applied.
+/// Status 409: the records do not descend from the manifest or plan in force, or are from before the replacement of the signing
+/// key. None was applied.
 #[utoipa::path(post, path = "/v1/admin/records", request_body = OperatorRecords,
     responses((status = 204, description = "Verified and durable")))]
 pub async fn publish_records(api: Api, JsonBody(body): RecordsBody) -> ApiResult<StatusCode> {
     let keyring = api.node.keyring.clone();
     let pages = api.node.get_snapshot().operator_pages.clone();
     let check_records = move |_: &Store| {
-        let parse_record = |text: &str| {
-            let record = Record::parse(hex::decode(text)?.into())?;
-            let is_authentic = record.key.author == NodeId::OPERATOR && record.verify(&*keyring);
-            anyhow::ensure!(is_authentic, "the record is not signed by this fleet's operator");
-            Ok(record)
-        };
-        let records = body.records.iter().enumerate().map(|(index, text)| {
-            parse_record(text).map_err(|reason| ApiError::for_field(&format!("records[{index}]"), text, reason))
-        });
+        let reject =
+            |index: usize, reason| ApiError::for_field(&format!("records[{index}]"), &body.records[index], reason);
+        let parse_record = |text: &str| anyhow::Ok(Record::parse(hex::decode(text)?.into())?);
+        let records = body
+            .records
+            .iter()
+            .enumerate()
+            .map(|(index, text)| parse_record(text).map_err(|reason| reject(index, reason)));
         let records: Vec<_> = records.collect::<ApiResult<_>>()?;
+        if let Some(index) = keyring.get_operator_keys().find_unsigned(&records) {
+            return Err(reject(index, anyhow::anyhow!("the record is not signed by this fleet's operator")));
+        }
         pages.check_descent(&records).map_err(|reason| {
             ApiError::new(
                 StatusCode::CONFLICT,

@@ -57,9 +57,9 @@ impl Assembler {
         records: Vec<Record>,
         data_directory: &Path,
     ) -> Result<Self> {
-        let saved_pages = read_optional_record_file(&data_directory.join(SUPERSEDED_FILE), &*keyring);
-        let saved_complete =
-            PageSet::from_iter(read_optional_record_file(&data_directory.join(COMPLETE_FILE), &*keyring));
+        let read_file = |name| read_optional_record_file(&data_directory.join(name), &keyring.get_operator_keys());
+        let (saved_pages, saved_complete) = (read_file(SUPERSEDED_FILE), PageSet::from_iter(read_file(COMPLETE_FILE)));
+        keyring.update_delegation(&saved_pages);
         let mut pages: HeldPages = records.into_iter().chain(saved_pages.clone()).collect();
         let fleet = apply_manifest(&mut pages, &keyring)?;
         let member = fleet.nodes.get(node.index()).context("the manifest is older than this node's certificate")?;
@@ -89,6 +89,7 @@ impl Assembler {
             key.kind == RecordKind::OPERATOR && key.author == NodeId::OPERATOR,
             "{key:?} is not an operator record"
         );
+        self.keyring.update_delegation([record]);
         let is_stale = match (Section::from_key(key), key.split_operator_subject().0) {
             (Some(Section::Plan), audience) if audience == self.plan_audience => &mut self.is_plan_stale,
             (Some(Section::Plan), _) => return Ok(()),
@@ -100,7 +101,7 @@ impl Assembler {
 
     /// Verifies and takes the records in a record file, and returns them.
     pub fn apply_record_file(&mut self, content: Bytes) -> Result<Vec<Record>> {
-        let records: Vec<_> = decode_record_file(content, &*self.keyring)?;
+        let records: Vec<_> = decode_record_file(content, &self.keyring.get_operator_keys())?;
         records.iter().try_for_each(|record| self.apply_record(record))?;
         Ok(records)
     }
@@ -113,9 +114,11 @@ impl Assembler {
             (record.key.kind, record.key.author) == (RecordKind::OPERATOR, NodeId::OPERATOR)
                 && audiences.contains(&record.key.split_operator_subject().0)
         };
+        let parse_page = |value: &Bytes| Record::parse(value.clone()).ok().filter(is_own_page);
+        self.keyring.update_delegation(&Vec::from_iter(entries.iter().filter_map(|(_, value)| parse_page(value))));
+        let keys = self.keyring.get_operator_keys();
         entries.retain(|(_, value)| {
-            let page = Record::parse(value.clone()).ok().filter(is_own_page);
-            page.is_none_or(|page| page.verify(&*self.keyring) && self.apply_record(&page).is_ok())
+            parse_page(value).is_none_or(|page| keys.has_signed(&page) && self.apply_record(&page).is_ok())
         });
     }
 
@@ -132,7 +135,11 @@ impl Assembler {
                 Err(error) => tracing::error!("cannot save the last complete manifest: {error:#}"),
             }
         }
-        let pages = self.pages.get_superseded_pages();
+        let mut pages = self.pages.get_superseded_pages().to_vec();
+        if !pages.is_empty() {
+            // The next start verifies this file before it has the store's delegation.
+            pages.extend(self.pages.get_delegation().cloned());
+        }
         if pages == self.saved_pages {
             return;
         }
@@ -140,7 +147,7 @@ impl Assembler {
             &self.data_directory.join(SUPERSEDED_FILE),
             &encode_record_file(FileVersion::One, pages.iter()),
         ) {
-            Ok(()) => self.saved_pages = pages.to_vec(),
+            Ok(()) => self.saved_pages = pages,
             Err(error) => tracing::error!("cannot save the superseded manifest pages: {error:#}"),
         }
     }

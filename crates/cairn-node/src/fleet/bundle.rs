@@ -58,14 +58,16 @@ impl Bundle {
         ensure!(is_certified, "{} is not the key of {certificate_path}", key_path.display());
 
         let keyring = Arc::new(Keyring::new(key, extract_public_key(&credentials.ca_certificate).context(CA_FILE)?));
-        let mut manifest_records: Vec<_> = read_record_file(&directory.join(MANIFEST_FILE), &*keyring)?;
-        let slice_records: Vec<_> = read_record_file(&directory.join(PLAN_FILE), &*keyring)?;
+        let mut manifest_records: Vec<_> =
+            read_record_file(&directory.join(MANIFEST_FILE), &keyring.get_operator_keys())?;
+        keyring.update_delegation(&manifest_records);
+        let slice_records: Vec<_> = read_record_file(&directory.join(PLAN_FILE), &keyring.get_operator_keys())?;
         let records = [manifest_records.clone(), slice_records].concat();
         let mut assembler = Assembler::new(id, keyring.clone(), records, &config.data_directory)?;
         let (name, owner) = (&config.name, &assembler.get_fleet().nodes[id.index()].name);
         ensure!(name == owner, "{CONFIG_FILE} has name {name:?}, but {certificate_path} belongs to {owner:?}");
         let received_path = directory.join(RECEIVED_FILE);
-        manifest_records.extend(read_optional_record_file(&received_path, &*keyring));
+        manifest_records.extend(read_optional_record_file(&received_path, &keyring.get_operator_keys()));
         manifest_records.iter().try_for_each(|record| assembler.apply_record(record))?;
         assembler.take_changes();
         let received_manifest = ReceivedManifest::new(received_path, manifest_records.clone());

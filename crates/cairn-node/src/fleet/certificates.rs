@@ -1,4 +1,4 @@
-//! Ed25519 keys and minimal X.509 certificates. The operator's key is also the key of the fleet's CA.
+//! Ed25519 keys and minimal X.509 certificates. The operator's root key is also the key of the fleet's CA.
 
 use std::path::Path;
 
@@ -7,10 +7,17 @@ use cairn_model::fleet::NodeId;
 use ed25519_dalek::pkcs8::{DecodePrivateKey, DecodePublicKey};
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use rustls_pki_types::CertificateDer;
+use rustls_pki_types::pem::PemObject;
 
 pub fn read_key(path: &Path) -> Result<SigningKey> {
     let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     SigningKey::from_pkcs8_pem(&text).with_context(|| format!("{} is not an Ed25519 private key", path.display()))
+}
+
+/// Reads the subject's key from the PEM certificate at `path`.
+pub fn read_public_key(path: &Path) -> Result<VerifyingKey> {
+    let certificate = CertificateDer::from_pem_file(path).map_err(anyhow::Error::from);
+    certificate.and_then(|it| extract_public_key(&it)).with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// Returns the DNS name in the certificate of `node`. It is never resolved.

@@ -11,16 +11,19 @@
 //!
 //! Members, settings and retractions apply as their pages arrive, because a revocation must not wait for the areas. The
 //! areas and the number change only once the newest pages form a [complete](find_complete_number) manifest.
+//!
+//! A [void](super::delegation) page stays in force until the next generation has replaced it, and is never merged into that.
 
 use std::cmp::Reverse;
 
 use anyhow::{Result, bail, ensure};
 use cairn_model::record::{Audience, Record, RecordKey};
 
+use super::delegation::{find_generation, get_delegation_key, get_generation, is_void};
 use super::manifest::{Manifest, MergedMembers};
 use super::pages::{PageSet, Section};
-use super::root::{find_complete_number, get_root_key, list_missing_pages};
-use super::slices::{descends_from, get_first_page};
+use super::root::{find_complete_number, get_root_key, list_missing_pages, list_page_keys};
+use super::slices::{self, descends_from, get_first_page};
 
 const MAX_LISTED_ENTRY_COUNT: usize = 5;
 
@@ -54,19 +57,96 @@ impl HeldPages {
     /// Takes a page in any order of versions, and returns whether the manifest or the plan may have changed.
     pub fn insert_page(&mut self, record: Record) -> bool {
         let is_plan = Section::from_key(record.key) == Some(Section::Plan);
+        // A stolen signing key must not stop the decoding of the members, on which the arrival of its replacement depends.
+        if get_generation(record.version) > 0
+            && (if is_plan { slices::is_malformed(&record) } else { Manifest::is_malformed(&record) })
+        {
+            return false;
+        }
         let pages = if is_plan { &mut self.plan } else { &mut self.manifest };
         let is_newer = pages.get(record.key).is_none_or(|held| record.is_newer_than(held));
         if pages.get(record.key) == Some(&record) || self.superseded.contains(&record) {
             return false;
         }
         let other_version = if is_newer { pages.insert(record) } else { Some(record) };
-        match other_version.filter(|page| page.key.is_mergeable_page()) {
-            Some(page) => {
-                self.superseded.push(page);
-                true
-            }
-            None => is_newer,
+        let superseded = other_version.filter(|page| page.key.is_mergeable_page());
+        let is_changed = is_newer || superseded.is_some();
+        self.superseded.extend(superseded);
+        self.remove_replaced_pages();
+        is_changed
+    }
+
+    pub fn get_delegation(&self) -> Option<&Record> {
+        self.manifest.get(get_delegation_key())
+    }
+
+    /// Returns the generation of the newest delegation, or 0.
+    pub fn get_generation(&self) -> u64 {
+        find_generation(&self.manifest)
+    }
+
+    pub fn is_void(&self, page: &Record) -> bool {
+        is_void(page.key, page.version, self.get_generation())
+    }
+
+    /// Removes each void page that has a successor, or that the present generation's root or plan does not have.
+    fn remove_replaced_pages(&mut self) {
+        let generation = self.get_generation();
+        if generation == 0 {
+            return;
         }
+        let is_current = |page: &Record| !is_void(page.key, page.version, generation);
+        if !self.manifest.iter().all(is_current)
+            && let Some(keys) =
+                self.manifest.get(get_root_key()).filter(|root| is_current(root)).and_then(list_page_keys)
+        {
+            self.manifest.retain_pages(|page| is_current(page) || keys.contains(&page.key));
+        }
+        let has_void_successor = |page: &Record| self.manifest.get(page.key).is_some_and(|held| !is_current(held));
+        self.superseded.retain(|page| is_current(page) || has_void_successor(page));
+        if self.plan.iter().next().is_some_and(is_current) {
+            self.plan.retain_pages(is_current);
+        }
+    }
+
+    /// Returns the generation that is in force once `records` have arrived.
+    fn find_next_generation(&self, records: &[Record]) -> u64 {
+        let delegations = records.iter().filter(|record| record.key == get_delegation_key());
+        delegations.map(|page| get_generation(page.version)).fold(self.get_generation(), u64::max)
+    }
+
+    /// Returns the pages that are not void once `records` have arrived.
+    pub fn exclude_void_pages(&self, records: &[Record]) -> Self {
+        let generation = self.find_next_generation(records);
+        let is_current = |page: &Record| !is_void(page.key, page.version, generation);
+        let mut pages = self.clone();
+        for set in [&mut pages.manifest, &mut pages.complete, &mut pages.plan] {
+            set.retain_pages(is_current);
+        }
+        pages.superseded.retain(is_current);
+        pages
+    }
+
+    /// Fails if `records` have void pages, or give the generation in force to another key.
+    pub fn check_generation(&self, records: &[Record]) -> Result<()> {
+        let generation = self.get_generation();
+        let is_rival = |page: &Record| {
+            page.key == get_delegation_key()
+                && get_generation(page.version) == generation
+                && self.get_delegation() != Some(page)
+        };
+        ensure!(
+            !records.iter().any(is_rival),
+            "generation {generation} already has another signing key; run `cairn fleet delegate` again to replace that one"
+        );
+        let generation = self.find_next_generation(records);
+        if let Some(page) = records.iter().find(|page| is_void(page.key, page.version, generation)) {
+            bail!(
+                "number {} is from before the signing key of generation {generation}, which has replaced its key",
+                page.version
+            );
+        }
+        Ok(())
     }
 
     fn update_complete(&mut self) {
@@ -78,7 +158,7 @@ impl HeldPages {
     /// Takes `saved` as the last complete manifest, unless there is a later one. Returns false, and changes nothing, while
     /// `saved` has a page that is newer than the held one.
     pub(super) fn restore_complete(&mut self, saved: &PageSet) -> bool {
-        let is_held = saved.iter().all(|page| !self.manifest.is_newer(page));
+        let is_held = saved.iter().all(|page| !self.manifest.is_newer(page) || self.is_void(page));
         if is_held && find_complete_number(saved) >= Some(self.get_manifest_number().max(1)) {
             self.complete = saved.clone();
         }
@@ -179,8 +259,13 @@ impl HeldPages {
     }
 
     /// Refuses `records` if they would not take effect, or would undo a change that is in force. They may be any subset of
-    /// a manifest and a plan.
+    /// a manifest and a plan. The changes of void pages do not count.
     pub fn check_descent(&self, records: &[Record]) -> Result<()> {
+        self.check_generation(records)?;
+        self.exclude_void_pages(records).check_changes(records)
+    }
+
+    fn check_changes(&self, records: &[Record]) -> Result<()> {
         let mut next = self.clone();
         for record in records {
             next.insert_page(record.clone());

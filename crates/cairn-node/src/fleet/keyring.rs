@@ -5,19 +5,20 @@ use std::sync::OnceLock;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cairn_model::fleet::NodeId;
-use cairn_model::record::{SIGNATURE_BYTES, Signer};
+use cairn_model::record::{Record, RecordKey, RecordKind, SIGNATURE_BYTES, Signer};
 use ed25519_dalek::{Signature, SigningKey, VerifyingKey};
 use parking_lot::RwLock;
 use rustls_pki_types::CertificateDer;
 
 use super::certificates::{extract_node, extract_public_key};
+use super::delegation::{OperatorKeys, get_delegation_key, is_void};
 use super::manifest::MemberEntry;
 use crate::address::LinkAddress;
 
 /// The real [`Signer`]. Its [`super::Assembler`] updates it when the manifest changes.
 pub struct Keyring {
     own_key: SigningKey,
-    operator_key: VerifyingKey,
+    operator_keys: RwLock<OperatorKeys>,
     peers: RwLock<Vec<Peer>>,
 }
 
@@ -34,8 +35,19 @@ impl Peer {
 }
 
 impl Keyring {
-    pub fn new(own_key: SigningKey, operator_key: VerifyingKey) -> Self {
-        Self { own_key, operator_key, peers: RwLock::default() }
+    pub fn new(own_key: SigningKey, root_key: VerifyingKey) -> Self {
+        Self { own_key, operator_keys: OperatorKeys::new(root_key).into(), peers: RwLock::default() }
+    }
+
+    pub fn get_operator_keys(&self) -> OperatorKeys {
+        self.operator_keys.read().clone()
+    }
+
+    /// See [`OperatorKeys::update_delegation`].
+    pub fn update_delegation<'a>(&self, records: impl IntoIterator<Item = &'a Record>) {
+        for record in records.into_iter().filter(|record| record.key == get_delegation_key()) {
+            self.operator_keys.write().update_delegation(record);
+        }
     }
 
     pub(super) fn set_members(&self, members: Vec<MemberEntry>) {
@@ -101,9 +113,13 @@ impl Signer for Keyring {
     fn verify(&self, author: NodeId, message: &[u8], signature: &[u8; SIGNATURE_BYTES]) -> bool {
         let is_valid = |key: &VerifyingKey| key.verify_strict(message, &Signature::from_bytes(signature)).is_ok();
         if author == NodeId::OPERATOR {
-            return is_valid(&self.operator_key);
+            return self.get_operator_keys().verify_current(message, signature);
         }
         self.peers.read().get(author.index()).is_some_and(|peer| peer.get_keys().iter().any(is_valid))
+    }
+
+    fn is_void(&self, key: RecordKey, version: u64) -> bool {
+        key.kind == RecordKind::OPERATOR && is_void(key, version, self.operator_keys.read().get_generation())
     }
 
     fn list_displaced_names(&self, author: NodeId) -> Vec<String> {

@@ -28,6 +28,7 @@ pub use self::difference::format_time;
 pub use self::displaced::DisplacedEntry;
 pub(super) use self::merge::MergedMembers;
 pub use self::publication::Publication;
+use super::delegation::has_unknown_delegation_fields;
 use super::pages::{PageSet, Section, has_unknown_fields};
 use super::root::has_unknown_root_fields;
 
@@ -306,6 +307,12 @@ impl Manifest {
         Ok(())
     }
 
+    /// Takes what a signing key may change from `source`: the retractions and the areas.
+    pub fn copy_delegable_sections(&mut self, source: &Self) {
+        self.retractions.clone_from(&source.retractions);
+        self.copy_areas(source);
+    }
+
     pub fn find_node(&self, name: &str) -> Result<NodeId> {
         let index = self.members.iter().position(|member| member.name == name);
         Ok(NodeId(index.with_context(|| format!("node {name:?} is not in the manifest"))? as u16))
@@ -320,7 +327,20 @@ impl Manifest {
             Some(Section::Areas) => has_unknown_fields::<AreaPage>(page),
             Some(Section::Root) => has_unknown_root_fields(page),
             Some(Section::Revocations) => has_unknown_fields::<MemberEntry>(page),
+            Some(Section::Delegation) => has_unknown_delegation_fields(page),
             Some(Section::Plan) | None => true,
+        }
+    }
+
+    /// Returns whether `page` has retractions or areas that would make [`Self::decode`] or [`Self::to_fleet`] fail.
+    pub(super) fn is_malformed(page: &Record) -> bool {
+        let has_valid_source = |entry: RetractionEntry| u16::try_from(entry.into_retraction().target.source).is_ok();
+        match Section::from_key(page.key) {
+            Some(Section::Retractions) => {
+                !ListPage::decode(page.body()).is_ok_and(|page| page.entries.into_iter().all(has_valid_source))
+            }
+            Some(Section::Areas) => AreaPage::decode(page.body()).is_err(),
+            _ => false,
         }
     }
 

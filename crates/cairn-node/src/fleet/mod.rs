@@ -7,6 +7,7 @@
 mod assembler;
 pub mod bundle;
 pub mod certificates;
+pub mod delegation;
 pub mod files;
 mod held;
 mod keyring;

@@ -6,13 +6,15 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use cairn_model::record::{
-    Audience, MEMBERS_SECTION, RETRACTIONS_SECTION, REVOCATIONS_SECTION, ROOT_SECTION, Record, RecordKey,
-    SETTINGS_SECTION, Signer,
+    Audience, DELEGATION_SECTION, MEMBERS_SECTION, RETRACTIONS_SECTION, REVOCATIONS_SECTION, ROOT_SECTION, Record,
+    RecordKey, SETTINGS_SECTION,
 };
 use prost::Message;
+
+use super::delegation::OperatorKeys;
 
 /// The first line of a record file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,14 +49,25 @@ pub enum Section {
     /// A copy of a member's entry as of the last change of its revocation. The page index is the node index. No other
     /// change replaces it, so a revocation reaches every node even if an old backup has replaced its page of members.
     Revocations = REVOCATIONS_SECTION,
+    /// See [`super::delegation`].
+    Delegation = DELEGATION_SECTION,
 }
 
 impl Section {
     /// Returns `None` for a section of a later release.
     pub fn from_key(key: RecordKey) -> Option<Self> {
-        [Self::Root, Self::Members, Self::Settings, Self::Retractions, Self::Plan, Self::Areas, Self::Revocations]
-            .into_iter()
-            .find(|section| *section as u32 == key.split_operator_subject().1 >> 16)
+        [
+            Self::Root,
+            Self::Members,
+            Self::Settings,
+            Self::Retractions,
+            Self::Plan,
+            Self::Areas,
+            Self::Revocations,
+            Self::Delegation,
+        ]
+        .into_iter()
+        .find(|section| *section as u32 == key.split_operator_subject().1 >> 16)
     }
 
     pub fn get_key(self, audience: Audience, page_index: u16) -> RecordKey {
@@ -102,6 +115,10 @@ impl PageSet {
         self.records.values()
     }
 
+    pub fn retain_pages(&mut self, is_kept: impl Fn(&Record) -> bool) {
+        self.records.retain(|_, record| is_kept(record));
+    }
+
     /// Returns the pages of a section from index 0 up to the first that is missing.
     pub fn iter_section(&self, section: Section, audience: Audience) -> impl Iterator<Item = &Record> {
         (0..=u16::MAX).map_while(move |page_index| self.records.get(&section.get_key(audience, page_index)))
@@ -138,17 +155,17 @@ impl FromIterator<Record> for PageSet {
 }
 
 /// Reads a file of [`encode_record_file`], and verifies every signature.
-pub fn read_record_file<T: FromIterator<Record>>(path: &Path, signer: &dyn Signer) -> Result<T> {
+pub fn read_record_file<T: FromIterator<Record>>(path: &Path, keys: &OperatorKeys) -> Result<T> {
     let content = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    decode_record_file(content.into(), signer).with_context(|| path.display().to_string())
+    decode_record_file(content.into(), keys).with_context(|| path.display().to_string())
 }
 
 /// As [`read_record_file`], for a file without which a node can start. Logs an error unless the file is missing.
-pub fn read_optional_record_file(path: &Path, signer: &dyn Signer) -> Vec<Record> {
+pub fn read_optional_record_file(path: &Path, keys: &OperatorKeys) -> Vec<Record> {
     if path.try_exists().is_ok_and(|exists| !exists) {
         return Vec::new();
     }
-    let result = read_record_file(path, signer);
+    let result = read_record_file(path, keys);
     result.inspect_err(|error| tracing::error!("starting without some manifest pages: {error:#}")).unwrap_or_default()
 }
 
@@ -164,14 +181,13 @@ pub fn split_record_file(mut content: Bytes) -> Result<Vec<Bytes>> {
     Ok(RecordFile::decode(content.slice(magic.len()..))?.records)
 }
 
-/// Verifies every signature.
-pub fn decode_record_file<T: FromIterator<Record>>(content: Bytes, signer: &dyn Signer) -> Result<T> {
-    let parse_record = |(index, bytes)| {
-        let record = Record::parse(bytes)?;
-        ensure!(record.verify(signer), "record {index} is not signed by this fleet's operator");
-        Ok(record)
-    };
-    split_record_file(content)?.into_iter().enumerate().map(parse_record).collect()
+/// Verifies every signature. The result may have void pages.
+pub fn decode_record_file<T: FromIterator<Record>>(content: Bytes, keys: &OperatorKeys) -> Result<T> {
+    let records: Vec<_> = split_record_file(content)?.into_iter().map(Record::parse).collect::<Result<_, _>>()?;
+    if let Some(index) = keys.find_unsigned(&records) {
+        bail!("record {index} is not signed by this fleet's operator");
+    }
+    Ok(records.into_iter().collect())
 }
 
 pub fn encode_record_file<'a>(version: FileVersion, records: impl Iterator<Item = &'a Record>) -> Vec<u8> {

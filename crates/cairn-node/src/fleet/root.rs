@@ -45,6 +45,12 @@ pub(super) fn has_unknown_root_fields(root: &Record) -> bool {
     has_unknown_fields::<Root>(root)
 }
 
+/// Returns the keys of the pages that `root` lists, or `None` if it is malformed.
+pub(super) fn list_page_keys(root: &Record) -> Option<Vec<RecordKey>> {
+    let entries = Root::decode(root.body()).ok()?.pages;
+    Some(entries.iter().map(|entry| RecordKey::for_operator(Audience::All, entry.part)).collect())
+}
+
 /// Returns the keys of the pages that the root in `pages` lists, and that `pages` lacks or has in an earlier version. A
 /// malformed root counts as missing itself.
 pub fn list_missing_pages(pages: &PageSet) -> Vec<RecordKey> {

@@ -163,8 +163,19 @@ pub fn decode_slice(pages: &PageSet, audience: Audience) -> Result<ContactPlan> 
         }
     }
     contacts.shrink_to_fit();
+    let (beams, robot_counts) = pages.first().map(|(_, page)| decode_beams(page)).transpose()?.unwrap_or_default();
+    Ok(ContactPlan::new(contacts).with_counted_beams(beams, robot_counts))
+}
+
+/// Returns whether `page` would make [`decode_slice`] fail.
+pub(super) fn is_malformed(page: &Record) -> bool {
+    !PlanPage::decode(page.body()).is_ok_and(|page| decode_page(&page).is_ok() && decode_beams(&page).is_ok())
+}
+
+/// Returns the beams, and the robot count of each.
+fn decode_beams(page: &PlanPage) -> Result<(Beams, BTreeMap<NodeId, u32>)> {
     let (mut beams, mut robot_counts) = (Beams::new(), BTreeMap::new());
-    for &BeamEntry { down_bps, is_multicast, ref rows } in pages.iter().take(1).flat_map(|(_, page)| &page.beams) {
+    for &BeamEntry { down_bps, is_multicast, ref rows } in &page.beams {
         let (rows, remainder) = rows.as_chunks();
         ensure!(remainder.is_empty(), "a plan page ends with an incomplete beam");
         for &[satellite, robot_count] in rows {
@@ -173,7 +184,7 @@ pub fn decode_slice(pages: &PageSet, audience: Audience) -> Result<ContactPlan> 
             robot_counts.insert(satellite, robot_count);
         }
     }
-    Ok(ContactPlan::new(contacts).with_counted_beams(beams, robot_counts))
+    Ok((beams, robot_counts))
 }
 
 fn decode_page(page: &PlanPage) -> Result<Vec<Contact>> {

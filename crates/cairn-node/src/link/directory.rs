@@ -22,10 +22,11 @@ pub struct PeerDirectory {
     planned_peers: BTreeSet<NodeId>,
     handle: NodeHandle,
     emulation: Option<EmulationConfig>,
+    planned_contacts_only: bool,
 }
 
 impl PeerDirectory {
-    pub fn new(handle: NodeHandle, emulation: Option<EmulationConfig>) -> Self {
+    pub fn new(handle: NodeHandle, emulation: Option<EmulationConfig>, planned_contacts_only: bool) -> Self {
         let mut directory = Self {
             snapshot: handle.get_snapshot(),
             resolver: Resolver::load(handle.store.get_directory()),
@@ -33,6 +34,7 @@ impl PeerDirectory {
             planned_peers: BTreeSet::new(),
             handle,
             emulation,
+            planned_contacts_only,
         };
         directory.index_peers();
         directory
@@ -123,7 +125,9 @@ impl PeerDirectory {
     }
 
     pub fn build_profile(&self, peer: NodeId, hint: PlanHint, address: SocketAddr) -> LinkProfile {
-        LinkProfile::new(hint, self.handle.id, self.get_scale(), address.is_ipv4()).with_beam(self.find_beam_side(peer))
+        let profile = LinkProfile::new(hint, self.handle.id, self.get_scale(), address.is_ipv4());
+        let profile = if self.planned_contacts_only { profile.remove_rate_floor() } else { profile };
+        profile.with_beam(self.find_beam_side(peer))
     }
 
     /// Returns the wire bytes per real second of the beam of `node`, if it is a satellite with one.

@@ -1,5 +1,6 @@
 //! The task that turns finished handshakes into links, and closes the links that a new manifest or plan rules out.
 
+mod contact_limit;
 mod dialing;
 mod neighbors;
 mod search;
@@ -19,6 +20,7 @@ use tokio::sync::{Notify, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use self::contact_limit::ContactLimit;
 use self::dialing::{Attempt, LOSS_EVIDENCE_MS, START_MARGIN};
 use self::neighbors::{Neighbors, TrafficTotals};
 use self::search::SearchTimers;
@@ -57,6 +59,7 @@ pub struct LinkSettings {
     pub tls: TlsConfigs,
     pub discovery: DiscoveryConfig,
     pub multicast_address: Option<SocketAddr>,
+    pub planned_contacts_only: bool,
     pub emulation: Option<EmulationConfig>,
 }
 
@@ -77,6 +80,7 @@ pub struct LinkManager {
     beam_transfers_ready: Arc<Notify>,
     group: Arc<GroupSender>,
     neighbors: Neighbors,
+    contact_limit: Option<ContactLimit>,
     manifest_requests: ManifestRequests,
     link_tasks: JoinSet<Arc<Link>>,
     started_at: Timestamp,
@@ -89,7 +93,7 @@ pub struct LinkManager {
 impl LinkManager {
     /// Must be called in the context of the runtime that will run it and its links, which has one thread.
     pub fn new(handle: NodeHandle, settings: LinkSettings) -> io::Result<Self> {
-        let LinkSettings { sockets, tls, discovery, multicast_address, emulation } = settings;
+        let LinkSettings { sockets, tls, discovery, multicast_address, planned_contacts_only, emulation } = settings;
         let (beacon_sender, beacons) = mpsc::channel(MAX_QUEUED_BEACON_COUNT);
         let emulated_address = emulation.as_ref().map(|_| sockets[0].local_addr()).transpose()?;
         let network = GroupNetwork { node: handle.id, configured_address: multicast_address, emulated_address };
@@ -98,7 +102,8 @@ impl LinkManager {
         let group = Arc::new(GroupSender::new(network, handle.reporter.clone(), endpoint.packets.get_wake_queue()));
         endpoint.packets.group = Some(group.clone());
         Ok(Self {
-            directory: PeerDirectory::new(handle.clone(), emulation),
+            directory: PeerDirectory::new(handle.clone(), emulation, planned_contacts_only),
+            contact_limit: planned_contacts_only.then(|| ContactLimit::new(&handle)),
             discovery: Discovery::new(discovery, &handle.get_snapshot().fleet, beacon_sender)?,
             endpoint,
             group,
@@ -175,6 +180,9 @@ impl LinkManager {
 
     fn handle_beacon(&mut self, received: &ReceivedBeacon) {
         let Beacon { sender, kind } = received.beacon;
+        if !self.is_within_contact_limit(sender) {
+            return;
+        }
         // An unlisted or revoked sender may have a newer manifest, which this node requests after a handshake.
         if sender == self.handle.id || (self.directory.is_revoked(sender) && !self.manifest_requests.is_due(sender)) {
             return;
@@ -193,7 +201,9 @@ impl LinkManager {
     /// The claimed dialer only selects timers and buffer sizes. The certificate decides who the peer is.
     async fn accept_dial(&mut self, incoming: Incoming) {
         let source = incoming.remote_address();
-        let Some((peer, path_kind)) = find_claimed_dialer(&incoming) else {
+        let Some((peer, path_kind)) =
+            find_claimed_dialer(&incoming).filter(|(peer, _)| self.is_within_contact_limit(*peer))
+        else {
             return self.endpoint.packets.ignore_dial(incoming);
         };
         if !self.admit_handshake(peer) {
@@ -222,6 +232,10 @@ impl LinkManager {
         anyhow::ensure!(peer != self.handle.id, "the peer presented this node's own certificate");
         if self.is_crossed_by_preferred_link(peer, &connection) {
             connection.close("both nodes dialed");
+            return Ok(());
+        }
+        if !self.admit_limited_link(peer) {
+            connection.close("the node links only during its planned contacts");
             return Ok(());
         }
         let hint = self.directory.find_hint(peer, path_kind);

@@ -189,6 +189,11 @@ impl LinkProfile {
         Self { loss: self.loss.max(HIGH_LOSS), ..self }
     }
 
+    /// Lowers a limit of [`FLOOR_RATE_BPS`] to the published rate.
+    pub fn remove_rate_floor(self) -> Self {
+        Self { max_send_rate: if self.max_send_rate.is_finite() { self.send_rate } else { self.max_send_rate }, ..self }
+    }
+
     pub fn with_beam(self, beam_side: BeamSide) -> Self {
         Self { beam_side, ..self }
     }

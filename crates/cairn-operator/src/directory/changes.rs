@@ -39,10 +39,14 @@ impl Operator {
         self.sign_marks(Manifest::mark_unverified)
     }
 
-    /// Also signs the root that a directory of an earlier release lacks. A read-only directory, which has no lock, stays as it is.
+    /// Also signs the root that a directory of an earlier release lacks. A read-only directory, which has no lock, stays as it is,
+    /// and so does one without the root key.
     fn sign_marks(&mut self, mark_entries: fn(&mut Manifest) -> bool) -> Result<()> {
         let mut manifest = self.manifest.clone();
-        if self.lock.is_some() && (mark_entries(&mut manifest) || self.manifest_pages.get(get_root_key()).is_none()) {
+        if self.lock.is_some()
+            && self.has_root_key()
+            && (mark_entries(&mut manifest) || self.manifest_pages.get(get_root_key()).is_none())
+        {
             self.commit_manifest(manifest, self.choose_manifest_number())?;
         }
         Ok(())
@@ -56,6 +60,7 @@ impl Operator {
     /// Writes a new key and certificate into the bundle directory of `name`. The old key opens no more links, and what
     /// it signed stays valid.
     pub fn replace_key(&mut self, name: &str) -> Result<()> {
+        self.keys.require_authority()?;
         let directory = self.get_bundle_directory(name);
         let key = self.change_member(name, |member, number| {
             ensure!(member.revoked_from.is_none(), "node {name:?} is revoked; enrol it under a new name");

@@ -5,6 +5,7 @@ use cairn_model::Timestamp;
 use cairn_model::fleet::Role;
 use cairn_model::plan::{Beams, Contact, ContactPlan, MAX_BEAM_COUNT};
 use cairn_model::record::{Audience, Record};
+use cairn_node::fleet::delegation::GENERATION_SPAN;
 use cairn_node::fleet::manifest::format_time;
 use cairn_node::fleet::pages::{PageSet, Section};
 use cairn_node::fleet::slices::{
@@ -36,6 +37,17 @@ pub struct PlanDraft {
     /// The start of the first queued plan, whether it is kept or discarded.
     pub queued_start_at: Option<Timestamp>,
     file_starts: Vec<Timestamp>,
+}
+
+impl PlanDraft {
+    /// Returns the plan in `pages`, to be signed again.
+    pub(super) fn from_pages(pages: &PageSet) -> Result<Self> {
+        ensure!(!pages.iter().any(has_unknown_fields), "the plan {LATER_RELEASE_MESSAGE}");
+        let plan = decode_slice(pages, Audience::Stations)?;
+        let history = get_first_page(pages).map_or(Ok(None), decode_history)?.unwrap_or_default();
+        let (contacts, beams) = (plan.contacts().to_vec(), plan.beams().clone());
+        Ok(Self { contacts, beams, queued_start_at: None, file_starts: history.file_starts })
+    }
 }
 
 impl Operator {
@@ -129,9 +141,9 @@ impl Operator {
         let history = PlanHistory { ancestor_ids, file_starts: draft.file_starts };
 
         let plan = ContactPlan::new(draft.contacts).with_beams(draft.beams);
-        let number = choose_next_number(&self.plan_pages);
+        let number = choose_next_number(self.get_plan_number().max(self.get_generation() * GENERATION_SPAN));
         let bodies = encode_slice(&plan, Some(history));
-        let station_pages = self.sign_slice(Audience::Stations, bodies, number).collect();
+        let station_pages = self.sign_slice(Audience::Stations, bodies, number).collect::<Result<_>>()?;
         self.commit_plan(station_pages, &plan)
     }
 
@@ -142,7 +154,7 @@ impl Operator {
         for (node, _, _) in self.iter_members().filter(|(_, role, _)| *role != Role::Station) {
             let bodies = encode_slice(&plan.to_slice(node), None);
             for page in self.sign_slice(Audience::Node(node), bodies, number) {
-                pages.insert(page);
+                pages.insert(page?);
             }
         }
         self.write_plan_file(&pages)?;
@@ -150,10 +162,15 @@ impl Operator {
         self.update_bundles(|directory, node, role| self.write_slice(directory, node, role))
     }
 
-    fn sign_slice(&self, audience: Audience, bodies: Vec<Vec<u8>>, number: u64) -> impl Iterator<Item = Record> {
+    fn sign_slice(
+        &self,
+        audience: Audience,
+        bodies: Vec<Vec<u8>>,
+        number: u64,
+    ) -> impl Iterator<Item = Result<Record>> {
         let pages = bodies.into_iter().zip(0..);
         pages.map(move |(body, index)| {
-            Record::sign(Section::Plan.get_key(audience, index), number, &body, &self.keyring)
+            self.keys.sign_page(Section::Plan.get_key(audience, index), number, &body, &self.manifest_pages)
         })
     }
 

@@ -8,10 +8,9 @@ use anyhow::{Result, bail, ensure};
 use cairn_model::Timestamp;
 use cairn_model::fleet::NodeId;
 use cairn_model::record::{Audience, Record};
-use cairn_node::fleet::bundle::{CA_FILE, MANIFEST_FILE, PLAN_FILE};
-use cairn_node::fleet::files::replace_file;
+use cairn_node::fleet::bundle::{MANIFEST_FILE, PLAN_FILE};
 use cairn_node::fleet::manifest::{Manifest, RetractionTarget};
-use cairn_node::fleet::pages::{PageSet, Section, read_record_file};
+use cairn_node::fleet::pages::{PageSet, Section};
 use cairn_node::fleet::root::get_root_key;
 use cairn_node::fleet::slices::{decode_slice, descends_from, get_first_page, is_plan_complete};
 use cairn_node::fleet::{HeldPages, abbreviate_list};
@@ -46,15 +45,17 @@ pub struct DroppedPlan {
 impl Operator {
     /// Returns the pages in `records`, or fails if this fleet's operator has not signed them all.
     pub fn verify_pages(&self, records: Vec<Record>) -> Result<HeldPages> {
-        let is_authentic = |record: &Record| record.key.author == NodeId::OPERATOR && record.verify(&self.keyring);
-        let directory = self.directory.display();
-        ensure!(records.iter().all(is_authentic), "the node belongs to another fleet than that of {directory}");
+        let (directory, is_authentic) =
+            (self.directory.display(), self.keys.public_keys.find_unsigned(&records).is_none());
+        ensure!(is_authentic, "the node belongs to another fleet than that of {directory}");
         Ok(records.into_iter().collect())
     }
 
     /// Fails if publishing this directory would undo, or would not replace, anything in `in_force`.
     pub fn check_descent(&self, in_force: &HeldPages) -> Result<()> {
-        in_force.check_descent(&self.list_records())?;
+        let records = self.list_records();
+        in_force.check_descent(&records)?;
+        let in_force = in_force.exclude_void_pages(&records);
         let is_missing = |page: &Record| page.key != get_root_key() && self.manifest_pages.get(page.key).is_none();
         if in_force.collect_applied_pages().iter().any(is_missing) {
             let changes = abbreviate_list(&self.manifest.list_changes(&in_force.to_manifest()?));
@@ -65,22 +66,54 @@ impl Operator {
         Ok(())
     }
 
-    /// Merges the records that a station has in force into `directory`, which needs only the operator's key.
-    /// Unpublished changes of the manifest are kept.
+    /// Returns the changes by which this directory's new signing key would replace retractions, areas or a plan of `in_force`,
+    /// which [`Self::check_descent`] ignores. They may be a thief's, or those of another copy of the directory.
+    pub fn list_discarded_changes(&self, in_force: &HeldPages) -> Result<Vec<String>> {
+        if self.get_generation() <= in_force.get_generation() {
+            return Ok(Vec::new());
+        }
+        let (remote, mut replaced) = (in_force.to_manifest()?, self.manifest.clone());
+        replaced.copy_delegable_sections(&remote);
+        let mut changes = replaced.list_changes(&self.manifest);
+        if let Some((page, remote_page)) =
+            get_first_page(&self.plan_pages).zip(get_first_page(in_force.get_plan_pages()))
+            && !descends_from(page, remote_page)?
+        {
+            changes.push(format!("discard plan {}", remote_page.version));
+        }
+        Ok(changes)
+    }
+
+    /// Merges the records that a station has in force into `directory`, which needs only the root key, or the signing key and
+    /// the CA's certificate. Unpublished changes of the manifest are kept. Void pages count on neither side.
     pub fn pull_records(directory: &Path, records: Vec<Record>) -> Result<(Self, PullReport)> {
         let mut operator = Self::lock_directory(directory)?;
         let in_force = operator.verify_pages(records)?;
+        if directory.join(MANIFEST_FILE).exists() {
+            operator.manifest_pages = operator.read_pages(MANIFEST_FILE)?;
+        }
+        // The station's delegation verifies a plan whose manifest is lost.
+        in_force.get_delegation().inspect(|page| operator.keys.public_keys.update_delegation(page));
+        if directory.join(PLAN_FILE).exists() {
+            operator.plan_pages = operator.read_pages(PLAN_FILE)?;
+        }
+        let local_pages = operator.list_manifest_records();
+        if operator.get_generation() == in_force.get_generation() {
+            in_force.check_generation(&local_pages)?;
+        }
+        ensure!(
+            operator.get_generation() > in_force.get_generation()
+                || !in_force.iter().any(|page| in_force.is_void(page)),
+            "the station is still receiving the pages of a new signing key; try again"
+        );
+        let in_force = in_force.exclude_void_pages(&local_pages);
         ensure!(
             is_plan_complete(in_force.get_plan_pages(), Audience::Stations)?,
             "the station is still receiving a plan; try again"
         );
-        for (file_name, pages) in [(MANIFEST_FILE, &mut operator.manifest_pages), (PLAN_FILE, &mut operator.plan_pages)]
-        {
-            if directory.join(file_name).exists() {
-                *pages = read_record_file(&directory.join(file_name), &operator.keyring)?;
-            }
+        if operator.has_root_key() {
+            operator.write_ca_certificate()?;
         }
-        replace_file(&directory.join(CA_FILE), operator.authority.certificate_pem.as_bytes())?;
         let has_manifest = operator.get_manifest_number() > 0;
         ensure!(
             has_manifest || in_force.get_manifest_number() > 0,
@@ -96,6 +129,12 @@ impl Operator {
         let remote_pages = &in_force.collect_applied_pages();
         let remote = in_force.to_manifest()?;
         let mut merged = local.clone();
+        let has_later_generation =
+            remote_pages.get(get_root_key()).is_some() && in_force.get_generation() > self.get_generation();
+        if has_later_generation {
+            merged.copy_delegable_sections(&remote);
+            self.manifest_pages.retain_pages(|page| !in_force.is_void(page));
+        }
         merged.merge_manifest(&remote);
         if has_later_areas(remote_pages, &self.manifest_pages) {
             merged.copy_areas(&remote);

@@ -4,6 +4,7 @@ mod backups;
 mod bundles;
 mod clashes;
 mod convergence;
+mod delegation;
 mod rollouts;
 mod tables;
 

@@ -14,8 +14,8 @@ use jiff::Timestamp;
 
 use super::SettingsFiles;
 use super::enrolment::{AddArguments, add_nodes, check_addresses};
-use super::header_formats::{HeaderFormatArguments, enable_header_format};
 use super::retraction::{RetractArguments, check_not_in_future, retract_observations};
+use super::upgrades::{UpgradeArguments, enable_header_format};
 use crate::output::{print_line, print_lines};
 
 const MAX_PRINTED_CHANGE_COUNT: usize = 20;
@@ -73,9 +73,9 @@ pub enum Change {
         count: usize,
     },
     /// Allow puts with a line, a polygon or supersedes; lists the nodes that a station knows to lack that release
-    EnableFootprints(HeaderFormatArguments),
+    EnableFootprints(UpgradeArguments),
     /// Let robots sign several headers at once, which release 0.2.0 cannot verify; includes enable-footprints
-    EnableHeaderGroups(HeaderFormatArguments),
+    EnableHeaderGroups(UpgradeArguments),
 }
 
 pub fn sign_change(operator: &mut Operator, change: Change) -> Result<()> {

@@ -2,10 +2,10 @@
 
 mod changes;
 mod enrolment;
-mod header_formats;
 mod retraction;
 pub mod show;
 pub mod station;
+mod upgrades;
 
 use std::path::PathBuf;
 
@@ -22,12 +22,13 @@ use jiff::Timestamp;
 
 use self::changes::{Change, sign_change};
 use self::show::{ShowArguments, show_differences, show_manifest};
+use self::upgrades::{UpgradeArguments, delegate_signing};
 use crate::connection::Connection;
 use crate::output::print_line;
 
 #[derive(clap::Args)]
 pub struct FleetDirectory {
-    /// The operator's directory, with the fleet's signing key
+    /// The operator's directory, with the fleet's keys
     #[arg(
         long = "fleet",
         id = "fleet",
@@ -49,7 +50,7 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Create the operator's key and an empty fleet
+    /// Create the root key and an empty fleet
     Init {
         #[command(flatten)]
         files: SettingsFiles,
@@ -59,7 +60,13 @@ enum Command {
         /// One contact cycle: an orbital period
         #[arg(long, default_value_t = 6000, value_parser = parse_within(1..=4_000_000_i64))]
         cycle_s: i64,
+        /// Succeed the fleet of this operator's directory, whose root key is lost or has leaked: take its manifest and plan, and
+        /// give every node a new key
+        #[arg(long, value_name = "DIRECTORY", conflicts_with_all = ["kinds", "areas", "cell_resolution", "cycle_s"])]
+        previous: Option<PathBuf>,
     },
+    /// Create a signing key for plans, retractions and areas, so that the root key can stay offline; replaces any earlier one
+    Delegate(UpgradeArguments),
     #[command(flatten)]
     Change(Change),
     /// Show the manifest of the operator's directory, or the one in force at a station
@@ -71,11 +78,20 @@ enum Command {
         /// Do not send a plan that was signed with --offline
         #[arg(long)]
         manifest_only: bool,
+        /// Let a new signing key discard the retractions, areas and plan in force that the directory lacks
+        #[arg(long, conflicts_with = "manifest_only")]
+        discard: bool,
         #[command(flatten)]
         connection: Connection,
     },
     /// Bring the operator's directory up to date from a station, such as after restoring a backup
-    Pull(Connection),
+    Pull {
+        /// Take only what the root key has signed, and nothing that a stolen signing key may have
+        #[arg(long)]
+        root_only: bool,
+        #[command(flatten)]
+        connection: Connection,
+    },
     /// On a node: prepare the data directory on a new or replaced disk
     InitDisk {
         /// The node's bundle, whose node.toml names the data directory
@@ -98,7 +114,17 @@ pub struct SettingsFiles {
 
 pub fn run_command(Arguments { directory: FleetDirectory { path }, command }: Arguments) -> Result<()> {
     match command {
-        Command::Init { files, cell_resolution, cycle_s } => {
+        Command::Init { previous: Some(previous), .. } => {
+            let fleet = Operator::create_successor(&path, &previous)?.get_fleet()?;
+            print_line(format!(
+                "Created a fleet with the {} nodes of {} in {}. Add each node's node.toml to its new bundle, and import the \
+                 previous disks and archives with `cairn import`.",
+                fleet.nodes.len(),
+                previous.display(),
+                path.display()
+            ))?;
+        }
+        Command::Init { files, cell_resolution, cycle_s, previous: None } => {
             let model = read_fleet_value_model(files.kinds.as_deref(), Resolution::try_from(cell_resolution)?)?;
             let areas = files.read_areas(model.resolution)?.unwrap_or_default();
             let summary = format!("{} kinds and {} areas", model.kinds.len(), areas.len());
@@ -110,13 +136,16 @@ pub fn run_command(Arguments { directory: FleetDirectory { path }, command }: Ar
             ))?;
         }
         Command::Change(change) => sign_change(&mut Operator::open(&path)?, change)?,
+        Command::Delegate(arguments) => delegate_signing(&mut Operator::open(&path)?, &path, arguments)?,
         Command::Show(arguments) => show_manifest(&path, arguments)?,
         Command::Diff(connection) => show_differences(&Operator::open(&path)?, &connection)?,
-        Command::Publish { manifest_only, connection } => {
-            let publish = if manifest_only { station::publish_manifest } else { station::publish_directory };
-            publish(&mut Operator::open(&path)?, &connection)?;
+        Command::Publish { manifest_only: true, connection, .. } => {
+            station::publish_manifest(&mut Operator::open(&path)?, &connection)?;
         }
-        Command::Pull(connection) => station::pull_directory(&path, &connection)?,
+        Command::Publish { discard, connection, .. } => {
+            station::publish_directory(&mut Operator::open(&path)?, &connection, discard)?;
+        }
+        Command::Pull { root_only, connection } => station::pull_directory(&path, &connection, root_only)?,
         Command::InitDisk { bundle_directory } => {
             initialize_data_directory(&bundle_directory)?;
             print_line(format!("The data directory of {} is ready.", bundle_directory.display()))?;

@@ -6,7 +6,7 @@ use anyhow::Result;
 use cairn_model::record::Audience;
 use cairn_node::config::Scope;
 use cairn_node::fleet::HeldPages;
-use cairn_node::fleet::manifest::{Manifest, format_time};
+use cairn_node::fleet::manifest::format_time;
 use cairn_node::fleet::slices::{decode_slice, get_first_page};
 use cairn_operator::Operator;
 use cairn_operator::plan::compare_plans;
@@ -48,6 +48,8 @@ pub struct ShowArguments {
 #[derive(Serialize)]
 struct ManifestView {
     number: u64,
+    /// That of the signing key; 0 if the fleet has none.
+    generation: u64,
     created_at: String,
     cycle_s: f64,
     cell_resolution: u8,
@@ -81,7 +83,8 @@ struct KindView {
 }
 
 impl ManifestView {
-    fn new(manifest: &Manifest, number: u64) -> Result<Self> {
+    fn new(pages: &HeldPages) -> Result<Self> {
+        let manifest = pages.to_manifest()?;
         let fleet = manifest.to_fleet()?;
         let nodes = manifest.members.iter().map(|member| NodeView {
             name: member.name.clone(),
@@ -99,7 +102,8 @@ impl ManifestView {
             max_history_s: kind.max_history_s,
         });
         Ok(Self {
-            number,
+            number: pages.get_manifest_number(),
+            generation: pages.get_generation(),
             created_at: format_time(fleet.created_at),
             cycle_s: fleet.cycle_ms as f64 / 1000.0,
             cell_resolution: fleet.model.resolution.into(),
@@ -116,6 +120,10 @@ impl ManifestView {
     fn format_text(&self) -> String {
         let fields = format_fields([
             ("manifest", self.number.to_string()),
+            (
+                "signing key",
+                if self.generation == 0 { "none".into() } else { format!("generation {}", self.generation) },
+            ),
             ("created", self.created_at.clone()),
             ("cycle", format!("{} s", self.cycle_s)),
             ("cell resolution", self.cell_resolution.to_string()),
@@ -150,7 +158,7 @@ impl ManifestView {
 
 pub fn show_manifest(directory: &Path, arguments: ShowArguments) -> Result<()> {
     let pages = arguments.source.read_pages(directory)?;
-    let view = ManifestView::new(&pages.to_manifest()?, pages.get_manifest_number())?;
+    let view = ManifestView::new(&pages)?;
     arguments.output.print_result(&view, ManifestView::format_text)
 }
 
@@ -158,6 +166,10 @@ pub fn show_manifest(directory: &Path, arguments: ShowArguments) -> Result<()> {
 pub fn list_differences(operator: &Operator, in_force: &HeldPages) -> Result<Vec<String>> {
     let mut in_force = in_force.clone();
     let mut changes = in_force.merge_manifest()?.list_changes(operator.get_manifest());
+    if in_force.get_generation() != operator.get_generation() {
+        let generations = [in_force.get_generation(), operator.get_generation()];
+        changes.push(format!("change the signing key from generation {} to {}", generations[0], generations[1]));
+    }
     if !in_force.get_superseded_pages().is_empty() {
         changes.push("replace the pages that were signed from an old backup".into());
     }

@@ -6,9 +6,10 @@ use anyhow::{Context, Result, ensure};
 use cairn_client::{Client, Role, Status};
 use cairn_model::record::Record;
 use cairn_node::config::Scope;
-use cairn_node::fleet::HeldPages;
+use cairn_node::fleet::delegation::{get_delegation_key, is_delegable};
 use cairn_node::fleet::manifest::{MemberEntry, Publication};
 use cairn_node::fleet::pages::split_by_size;
+use cairn_node::fleet::{HeldPages, abbreviate_list};
 use cairn_operator::Operator;
 
 use crate::connection::Connection;
@@ -55,6 +56,15 @@ impl<'a> Recipient<'a> {
         Ok(Self { client, status, in_force })
     }
 
+    /// Fails if the node lacks the directory's signing key. That replaces the manifest and the plan, so it travels with both.
+    pub fn require_signing_key(&self, operator: &Operator) -> Result<()> {
+        ensure!(
+            operator.get_generation() == self.in_force.get_generation(),
+            "the station lacks the new signing key; run `cairn fleet publish` first, without --manifest-only"
+        );
+        Ok(())
+    }
+
     pub fn get_status(&self) -> &Status {
         &self.status
     }
@@ -65,6 +75,11 @@ impl<'a> Recipient<'a> {
         let is_pending =
             |member: &MemberEntry| member.name == self.status.node && member.publication() == Publication::Pending;
         let is_isolated = self.status.catching_up && self.status.last_contact_at.is_none();
+        if !operator.has_root_key() && operator.get_manifest().clone().mark_published() {
+            eprintln!(
+                "note: new nodes and kinds keep their indexes against an old backup only once you publish with the root key"
+            );
+        }
         if is_isolated && operator.get_manifest().members.iter().any(is_pending) {
             operator.mark_unverified()
         } else {
@@ -74,7 +89,10 @@ impl<'a> Recipient<'a> {
 
     /// Returns the node's status afterwards.
     pub async fn send_records(&self, records: &[Record]) -> Result<Status> {
-        for batch in split_by_size(records, PUBLISH_BATCH_BYTES, |record| record.as_bytes().len()) {
+        // The delegation verifies the later batches.
+        let mut records = records.to_vec();
+        records.sort_by_key(|record| record.key != get_delegation_key());
+        for batch in split_by_size(&records, PUBLISH_BATCH_BYTES, |record| record.as_bytes().len()) {
             self.client.publish_records(batch.iter().map(Record::as_bytes)).await?;
         }
         Ok(self.client.get_status().await?)
@@ -94,6 +112,7 @@ pub fn confirm_number(document: &str, sent_number: u64, number_in_force: u64) ->
 pub fn publish_manifest(operator: &mut Operator, connection: &Connection) -> Result<()> {
     connection.run_requests(Scope::Admin, async |client| {
         let recipient = Recipient::connect(client, operator, true).await?;
+        recipient.require_signing_key(operator)?;
         recipient.mark_publication(operator)?;
         let status = recipient.send_records(&operator.list_manifest_records()).await?;
         confirm_number("manifest", operator.get_manifest_number(), status.manifest_number)?;
@@ -101,9 +120,16 @@ pub fn publish_manifest(operator: &mut Operator, connection: &Connection) -> Res
     })
 }
 
-pub fn publish_directory(operator: &mut Operator, connection: &Connection) -> Result<()> {
+pub fn publish_directory(operator: &mut Operator, connection: &Connection, may_discard: bool) -> Result<()> {
     connection.run_requests(Scope::Admin, async |client| {
         let recipient = Recipient::connect(client, operator, true).await?;
+        let discarded = operator.list_discarded_changes(&recipient.in_force)?;
+        ensure!(
+            discarded.is_empty() || may_discard,
+            "nothing was published, because the new signing key would: {}. That undoes a thief's changes, and those of other \
+             copies of the directory. See `cairn fleet diff`, repeat any that you need, and pass --discard",
+            abbreviate_list(&discarded)
+        );
         recipient.mark_publication(operator)?;
         let status = recipient.send_records(&operator.list_records()).await?;
         let (manifest_number, plan_number) = (operator.get_manifest_number(), operator.get_plan_number());
@@ -121,12 +147,13 @@ pub fn publish_directory(operator: &mut Operator, connection: &Connection) -> Re
     })
 }
 
-pub fn pull_directory(directory: &Path, connection: &Connection) -> Result<()> {
-    let (status, records) = connection.run_requests(Scope::Admin, async |client| {
+pub fn pull_directory(directory: &Path, connection: &Connection, is_root_only: bool) -> Result<()> {
+    let (status, mut records) = connection.run_requests(Scope::Admin, async |client| {
         let status = client.get_status().await?;
         ensure!(status.role == Role::Station, "node {:?} is not a station, and has only part of the plan", status.node);
         Ok((status, require_records(client).await?))
     })?;
+    records.retain(|record| !(is_root_only && is_delegable(record.key)));
     let partial_number = HeldPages::from_iter(records.clone()).find_partial_number();
     let (operator, report) = Operator::pull_records(directory, records)?;
     if let Some(number) = partial_number {

@@ -167,6 +167,7 @@ fn review_plan(
 /// operator is withholding.
 async fn send_plan(client: &Client, operator: &mut Operator, draft: PlanDraft) -> Result<()> {
     let recipient = Recipient::connect(client, operator, false).await.context("nothing was signed")?;
+    recipient.require_signing_key(operator).context("nothing was signed")?;
     let known_count = client.get_fleet().await?.nodes.len();
     let nodes = draft.contacts.iter().map(|contact| contact.node_a.max(contact.node_b));
     if let Some(node) = nodes.max().filter(|node| node.index() >= known_count) {

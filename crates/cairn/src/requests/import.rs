@@ -26,6 +26,7 @@ use cairn_model::frame::Frame;
 use cairn_model::record::Record;
 use cairn_model::transfer::TransferClass;
 use cairn_node::config::Scope;
+use cairn_node::fleet::manifest::Manifest;
 use cairn_node::fleet::{HeldPages, abbreviate_list};
 use cairn_store::{Extracted, Extraction, IndexView, ListedPayload, scan_pack};
 use futures_util::{StreamExt, stream};
@@ -352,16 +353,19 @@ async fn import_findings<T: Send + 'static>(
     reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
-/// Fails unless the station afterwards has every change in `pages`.
+/// Fails unless the station afterwards has every change in `pages`, or belongs to the successor of their fleet.
 async fn offer_manifest(client: &Client, mut pages: HeldPages) -> Result<()> {
-    pages.merge_manifest()?;
+    let manifest = pages.merge_manifest()?;
     let records = pages.list_applied_records();
-    match client.publish_records(records.iter().map(Record::as_bytes)).await {
-        // The station's manifest is newer, or the two have diverged.
-        Err(error) if error.get_status() == Some(409) => {}
+    let error = match client.publish_records(records.iter().map(Record::as_bytes)).await {
+        // Another root key has signed them, the station's manifest is newer, or the two have diverged.
+        Err(error) if matches!(error.get_status(), Some(400 | 409)) => error,
         result => return Ok(result?),
-    }
+    };
     let in_force = HeldPages::from_iter(require_records(client).await?);
+    if error.get_status() == Some(400) {
+        return compare_previous_manifest(&manifest, &in_force.to_manifest()?).ok_or(error.into());
+    }
     let merged: HeldPages = in_force.iter().chain(&records).cloned().collect();
     let changes = in_force.to_manifest()?.list_changes(&merged.to_manifest()?);
     ensure!(
@@ -370,6 +374,23 @@ async fn offer_manifest(client: &Client, mut pages: HeldPages) -> Result<()> {
         abbreviate_list(&changes)
     );
     Ok(())
+}
+
+/// Returns `None` unless the fleet of `current` has succeeded that of `previous`. What `current` lacks is only a warning, because
+/// the holder of the leaked root key may have signed it.
+fn compare_previous_manifest(previous: &Manifest, current: &Manifest) -> Option<()> {
+    let (first_key, member) = (previous.members.first()?.keys.first()?, current.members.first()?);
+    member.keys.contains(first_key).then_some(())?;
+    let mut merged = current.clone();
+    merged.merge_manifest(previous);
+    let changes = current.list_changes(&merged);
+    if !changes.is_empty() {
+        eprintln!(
+            "warning: the previous fleet's manifest has these changes; repeat any that are yours: {}",
+            abbreviate_list(&changes)
+        );
+    }
+    Some(())
 }
 
 /// Returns whether the station's disk has the payload. Its index and its page cache may have a copy that is damaged or gone.

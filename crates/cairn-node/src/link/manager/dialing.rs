@@ -122,6 +122,7 @@ impl LinkManager {
         let (now, real_now) = (clock.now(), Instant::now());
         // Running at least once a second also catches steps of the machine's clock, and new plans.
         let mut wake_at = self.search_for_peers(now).min(real_now + Duration::from_secs(1));
+        wake_at = wake_at.min(self.enforce_contact_limit().unwrap_or(wake_at));
         let horizon = now + CONTACT_LEAD_MS + (clock.speed() * 1000.0) as i64;
         let mut is_contact_imminent = false;
         for contact in plan.iter_contacts(node, now, horizon) {
@@ -165,7 +166,7 @@ impl LinkManager {
         addresses: &[SocketAddr],
         local_ip: Option<IpAddr>,
     ) -> Option<Instant> {
-        if addresses.is_empty() {
+        if addresses.is_empty() || !self.is_within_contact_limit(peer) {
             return None;
         }
         let interval = self.to_real_interval(1000);

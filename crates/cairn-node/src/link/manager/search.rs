@@ -100,7 +100,7 @@ impl LinkManager {
     }
 
     fn send_beacons_unless_linked(&mut self, peer: NodeId) {
-        if !self.links.contains_key(&peer) {
+        if !self.links.contains_key(&peer) && self.is_within_contact_limit(peer) {
             for address in self.directory.list_known_addresses(peer) {
                 self.endpoint.send_beacon(BeaconKind::Presence, address, None);
             }

@@ -1,0 +1,51 @@
+# A signing key that the root key can replace
+
+**Problem.** One key signed every weekly plan, was the fleet's CA, and could not be replaced. Its leak meant a new fleet, which could import nothing.
+
+**Decision.** `cairn fleet delegate` signs a page that names a signing key. The rules are in `cairn-node/src/fleet/delegation.rs`. A fleet without that page signs and sends the same pages as before.
+
+## What the signing key may sign
+
+| Option | Result |
+| --- | --- |
+| Everything, as an intermediate CA | Rejected on paper. A thief could revoke every node or change every address, and so close the links over which the replacement must travel. A false station's receipts would make robots delete their only copies. Recovery would have to shrink the list of members and kinds, which every index assumes to grow. The CA's path length is 0, so every bundle would change. |
+| Also revocations | Rejected for the first of those reasons. A thief could also readmit a stolen robot. |
+| **Plans, retractions, areas and the root page** | Chosen. Each can be undone completely, and none decides a link or a deletion from custody. TLS is unchanged. |
+
+The price: enrolments, revocations, addresses and settings need the root key, as a change of keys does in TUF.
+
+## Very high versions
+
+The highest version of a page wins, so a thief signs the highest.
+
+| Option | Result |
+| --- | --- |
+| On a new delegation, drop what the old key has signed, as TUF does with its timestamp and snapshot | Rejected on paper. Until the new pages arrive, a robot would have no plan and no areas, and would list retracted hazards. Announcements would still compare against the thief's versions. |
+| A generation beside the version | Not built. It changes the record and the announcement, which 0.4.0 must relay. |
+| **A range of 10¹⁰ versions for each key** | Chosen. The exchange, the store, the archive's file names, the claims and the alert for rollouts all compare numbers as before. |
+
+A range alone was not enough. These paths would have let a thief's change outlast the replacement:
+
+| Path | Remedy |
+| --- | --- |
+| Nodes merge superseded pages of retractions, against old backups | A void page is never merged into its successor. |
+| A second page of retractions, areas or the plan has no successor | The new root, or the plan's first page, removes it. Relays delete it, and nobody requests it. |
+| A pulled retraction with change number 2⁶⁴−1 wins against every undo | `delegate` lowers the numbers. |
+| A malformed page stops the decoding of the manifest, and with it revocations and `fleet publish` | Nodes ignore it. |
+| A plan with missing pages, or a page with unknown fields, stops `fleet pull` for good | `--root-only` |
+| A station refuses a manifest that lacks the thief's changes | Void pages do not count. The command lists them instead, because they may come from another copy of the directory. |
+| A restart between the delegation and its pages finds pages of the old key on disk | The delegation lists the earlier keys, for files only. |
+
+## Smaller decisions
+
+- **The root key signs whenever it is present.** The pages of a delegation itself thus reach nodes of 0.4.0, and a forgotten one can be served until its upgrade.
+- **No option names the root key's file.** A symbolic link to an unmounted medium is an absent key.
+- **The root page can overtake its delegation on a link,** because it has the lowest key. It is then refused once and requested again, like any record whose author the manifest lacked.
+- **Two copies can give one generation to different keys.** A station refuses the second. If they enter at two isolated stations, the later delegation wins, the other key's pages stay until the next one, and `delegate` repairs that.
+
+## Limits
+
+Until the replacement arrives, a thief can hide hazards, and can sign content that is large or costly. A node whose disk and `received.records` are both lost trusts the key of its bundle until its next link.
+Keys do not expire, because no check may read a clock.
+
+**Tests.** `cairn-operator/tests/operator/delegation.rs` delivers a thief's and the operator's pages in random orders, with restarts. `cairn/tests/operator/signing_keys.rs` replaces a stolen key on five real processes.
