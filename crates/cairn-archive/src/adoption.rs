@@ -1,12 +1,10 @@
 //! Indexing the packs of a station's own archive that its local index lacks. It reads their indexes, and no payloads.
 
 use std::collections::HashSet;
-use std::sync::mpsc;
-use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use cairn_store::{PackEntry, Store, StoreError, StoredPack, scan_pack};
+use cairn_store::{PackEntry, PreparedPack, Store, StoreError, StoredPack, map_in_parallel, scan_pack};
 
 use crate::bucket::{Bucket, BucketError};
 use crate::checked_contents::CheckedContents;
@@ -20,56 +18,68 @@ const READER_THREAD_COUNT: usize = 16;
 const MIN_BATCH_ENTRY_COUNT: usize = 50_000;
 const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Adopts the newest packs first, so that one which replaced a damaged pack takes precedence. It skips those that cannot
-/// be listed or read while the location works, and returns their errors. A repeat continues with the remaining packs.
+/// Adopts the packs that the store lacks, and returns the errors of those that [`read_packs`] skips. A repeat continues with
+/// the remaining packs.
 pub fn adopt_packs(reader: &BucketReader, store: &Store) -> Result<Vec<anyhow::Error>> {
-    let bucket = &reader.bucket;
     // A check drops a damaged pack that has no payloads left. [`register_packs`] notices if it changes.
     let is_known =
         |hash: &_| Ok::<_, StoreError>(store.find_pack_by_hash(hash)?.is_some() || store.is_pack_damaged(hash)?);
-    let listing = list_packs(bucket, |hash| !matches!(is_known(hash), Ok(true)))?;
+    let (mut batch, mut entry_count) = (Vec::new(), 0);
+    let add_pack = |pack: PreparedPack| {
+        entry_count += pack.count_entries();
+        batch.push(pack);
+        if entry_count >= MIN_BATCH_ENTRY_COUNT {
+            store.adopt_packs(std::mem::take(&mut batch))?;
+            entry_count = 0;
+        }
+        Ok(())
+    };
+    let prepare_pack = |stored, entries| store.prepare_pack(stored, entries);
+    let skip_causes = read_packs(reader, |hash| matches!(is_known(hash), Ok(true)), prepare_pack, add_pack)?;
+    if !batch.is_empty() {
+        store.adopt_packs(batch)?;
+    }
+    Ok(skip_causes)
+}
+
+/// Runs `prepare_pack` on many threads for each pack that is not known, and passes the results to `add_pack`. The newest
+/// comes first, so that one which replaced a damaged pack takes precedence. It skips the packs that cannot be listed or read
+/// while the location works, and returns their errors.
+pub fn read_packs<Prepared: Send>(
+    reader: &BucketReader,
+    is_known: impl Fn(&blake3::Hash) -> bool,
+    prepare_pack: impl Fn(StoredPack, Vec<PackEntry>) -> Prepared + Sync,
+    mut add_pack: impl FnMut(Prepared) -> Result<()>,
+) -> Result<Vec<anyhow::Error>> {
+    let bucket = &reader.bucket;
+    let listing = list_packs(bucket, |hash| !is_known(hash))?;
     let packs: Vec<_> = listing.packs.into_iter().filter(|pack| pack.size_bytes.is_some()).collect();
     let mut skip_causes = Vec::from_iter(listing.error.map(anyhow::Error::from));
     let marked_hashes: HashSet<_> = list_marked_packs(bucket)?.into_iter().collect();
-    let prepare_pack = |pack: &ListedPack| {
+    let read_pack = |pack: &ListedPack| {
         let (stored, entries) = read_entries(bucket, pack, marked_hashes.contains(&pack.hash))
             .with_context(|| format!("cannot index {}", pack.get_name()))?;
-        anyhow::Ok(store.prepare_pack(stored, entries))
+        Ok(prepare_pack(stored, entries))
     };
-    thread::scope(|scope| {
-        let spawn_reader = |first_index| {
-            let (sender, receiver) = mpsc::sync_channel(0);
-            let mut own_packs = packs.iter().skip(first_index).step_by(READER_THREAD_COUNT);
-            scope.spawn(move || own_packs.try_for_each(|pack| sender.send(prepare_pack(pack)).ok()));
-            receiver
-        };
-        let receivers: Vec<_> = (0..READER_THREAD_COUNT.min(packs.len())).map(spawn_reader).collect();
-        let (mut batch, mut entry_count, started_at) = (Vec::new(), 0, Instant::now());
-        let mut logged_at = started_at;
-        for (done_count, receiver) in (1..=packs.len()).zip(receivers.iter().cycle()) {
-            match receiver.recv()? {
-                Ok(pack) => {
-                    entry_count += pack.count_entries();
-                    batch.push(pack);
-                }
-                Err(error) => {
-                    reader.confirm_location()?;
-                    skip_causes.push(error);
-                }
-            }
-            if entry_count >= MIN_BATCH_ENTRY_COUNT || done_count == packs.len() {
-                store.adopt_packs(std::mem::take(&mut batch))?;
-                entry_count = 0;
-            }
-            if logged_at.elapsed() > PROGRESS_LOG_INTERVAL {
-                logged_at = Instant::now();
-                let remaining_count = packs.len() - done_count;
-                let remaining_s = started_at.elapsed().as_secs() * remaining_count as u64 / done_count as u64;
-                tracing::info!(remaining_count, remaining_s, "indexing the packs of the archive");
+    let (started_at, mut logged_at, mut done_count) = (Instant::now(), Instant::now(), 0);
+    map_in_parallel(&packs, READER_THREAD_COUNT, read_pack, |result| {
+        match result {
+            Ok(pack) => add_pack(pack)?,
+            Err(error) => {
+                reader.confirm_location()?;
+                skip_causes.push(error);
             }
         }
-        Ok(skip_causes)
-    })
+        done_count += 1;
+        if logged_at.elapsed() > PROGRESS_LOG_INTERVAL {
+            logged_at = Instant::now();
+            let remaining_count = packs.len() as u64 - done_count;
+            let remaining_s = started_at.elapsed().as_secs() * remaining_count / done_count;
+            tracing::info!(remaining_count, remaining_s, "indexing the packs of the archive");
+        }
+        anyhow::Ok(())
+    })?;
+    Ok(skip_causes)
 }
 
 /// Schedules a check, which indexes its records, of each pack that the index lacks, or that was damaged and has changed.

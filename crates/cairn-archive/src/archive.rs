@@ -1,7 +1,7 @@
 //! One station's archive, and its connection to the object store. `tiering`, `verification` and `scrub` add its other
 //! methods, and `worker` schedules them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use cairn_model::alias::AliasSet;
-use cairn_store::{ArchiveBinding, Outage, Store};
+use cairn_store::{ArchiveBinding, IndexBuilder, Outage, Store, StoreError, StoredPack};
 use parking_lot::Mutex;
 
-use crate::adoption::{adopt_packs, register_packs};
+use crate::adoption::{adopt_packs, read_packs, register_packs};
 use crate::binding::{read_bindings, write_binding};
 use crate::bucket::{Bucket, BucketError};
 use crate::checked_contents::CheckedContents;
@@ -145,7 +145,9 @@ impl Archive {
             }
             result => result?,
         };
-        self.pack_links.lock().migrate_links(&bucket, &connection, &self.store);
+        if !self.store.is_rebuilding() {
+            self.pack_links.lock().migrate_links(&bucket, &connection, &self.store);
+        }
         let claim_id = Some(connection.claim_id.clone());
         self.bind_location(ArchiveBinding { location: self.format_location(), claim_id })?;
         Ok(connection)
@@ -209,7 +211,7 @@ impl Archive {
     /// only once the store has been opened again. It fails if it had to skip a pack, after indexing the others, unless
     /// that pack counts as lost. The listings then go on trying it.
     pub fn synchronize_index(&self) -> Result<()> {
-        if self.store.read_archive_state()?.is_synchronized {
+        if self.store.read_archive_state()?.is_synchronized || self.store.is_rebuilding() {
             return Ok(());
         }
         let mut skip_causes = adopt_packs(&self.reader, &self.store)?;
@@ -227,6 +229,32 @@ impl Archive {
             remove_declaration(&self.settings.binding_directories);
         }
         Ok(())
+    }
+
+    /// Passes the archive's packs to the rebuild of the index, and returns whether those were all. It gives up once an attempt
+    /// has added none, so that an outage does not withhold the local payloads. [`Self::synchronize_index`] adopts the rest.
+    pub fn add_packs(&self, builder: &mut IndexBuilder) -> Result<bool, StoreError> {
+        let mut added_hashes = HashSet::new();
+        while self.reader.is_connected() {
+            let (known_hashes, mut builder_result) = (added_hashes.clone(), Ok(()));
+            let prepare_pack =
+                |stored: StoredPack, entries| (stored.hash, self.store.prepare_pack_rows(stored, entries));
+            let add_pack = |(hash, rows)| {
+                added_hashes.insert(hash);
+                builder_result = builder.add_pack(rows);
+                Ok(builder_result.clone()?)
+            };
+            let result = read_packs(&self.reader, |hash| known_hashes.contains(hash), prepare_pack, add_pack)
+                .and_then(|skip_causes| skip_causes.into_iter().next().map_or(Ok(()), Err))
+                .and_then(|()| Ok(self.reader.confirm_location()?));
+            builder_result?;
+            let Err(error) = result else { return Ok(true) };
+            tracing::warn!("the rebuild cannot read every pack: {error:#}");
+            if added_hashes.len() == known_hashes.len() {
+                break;
+            }
+        }
+        if self.reader.bucket.is_cancelled() { Err(StoreError::RebuildCancelled) } else { Ok(false) }
     }
 
     /// Returns whether the skipped packs count as damaged, by the rule that [`crate::verification`] has for indexed ones.

@@ -122,7 +122,7 @@ impl TaskTimer {
 }
 
 struct Shared {
-    archive: Archive,
+    archive: Arc<Archive>,
     control: Arc<ArchiveControl>,
     /// The state machine knows of the adopted packs only after the restart.
     is_restart_requested: AtomicBool,
@@ -240,6 +240,10 @@ impl Uploader {
             });
             shared.run_if_due(&mut self.manifest_timer, |archive| archive.upload_manifest(manifest));
         }
+        // An interim index lists no packs.
+        if shared.archive.store.is_rebuilding() {
+            return false;
+        }
         let has_progress = shared.run_if_due(&mut self.upload_timer, |archive| {
             let is_overdue = self.remainder_seen_at.is_some_and(|time| time.elapsed() >= archive.settings.pack_delay);
             let planning = archive.plan_packs(is_overdue)?;
@@ -302,7 +306,8 @@ pub struct ArchiveWorker {
 }
 
 impl ArchiveWorker {
-    pub fn spawn(archive: Archive, callbacks: NodeCallbacks) -> Result<Self> {
+    pub fn spawn(archive: impl Into<Arc<Archive>>, callbacks: NodeCallbacks) -> Result<Self> {
+        let archive = archive.into();
         let control = Arc::new(ArchiveControl {
             settings: archive.settings.clone(),
             location: archive.format_location(),

@@ -106,6 +106,7 @@ pub struct Inventory {
     /// A station archives: it evicts no whole payload, and has too many to keep their items in memory. So `custody`
     /// lists only its partial payloads, and `items` stays empty.
     is_archive: bool,
+    is_rebuilding: bool,
     capacity_bytes: u64,
     /// On a station, only the payloads of its live streams.
     held: AliasSet,
@@ -143,6 +144,7 @@ impl Inventory {
             is_archive: context.role == Role::Station,
             capacity_bytes,
             held: restored.held,
+            is_rebuilding: restored.is_rebuilding,
             custody: restored.custody,
             held_bytes: restored.held_allocated_bytes,
             index: TileIndex::new(context.now),
@@ -158,6 +160,11 @@ impl Inventory {
             inventory.custody.remove_all(&inventory.held);
         }
         inventory
+    }
+
+    /// See [`RestoredState::is_rebuilding`].
+    pub fn is_rebuilding(&self) -> bool {
+        self.is_rebuilding
     }
 
     pub fn held(&self) -> &AliasSet {

@@ -160,6 +160,8 @@ pub struct RestoredState {
     /// Retired streams whose payloads differ from their `sequences`, or did at some time. `held` has the present ones.
     pub changed_retired_streams: Vec<RetiredStream>,
     pub headers: RestoredHeaders,
+    /// A station's store lists only what has arrived since its index was damaged. A later start has the rest.
+    pub is_rebuilding: bool,
 }
 
 /// The payloads that a station's index lists, and that an outage of its object store keeps it from reading.

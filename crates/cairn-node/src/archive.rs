@@ -11,12 +11,13 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use cairn_model::record::Record;
 use cairn_model::storage::RestoredState;
-use cairn_store::{ArchiveState, Store, StoreConfig};
+use cairn_store::{ArchiveState, RebuildLimits, Store, StoreConfig};
 use serde::{Deserialize, Serialize};
 
 use crate::Snapshot;
 use crate::config::Config;
 use crate::fleet::Assembler;
+use crate::index_rebuild::{IndexRebuild, RebuildOutcome, RestartRequest, start_rebuild};
 
 /// The table `[archive]` of a station's `node.toml`. docs/object-storage.md explains each key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -72,6 +73,7 @@ pub(crate) struct OpenedStore {
     pub archive: Option<Arc<dyn ArchiveHandle>>,
     /// Dropping it stops the archive's threads.
     pub archive_worker: Option<Box<dyn Send + Sync>>,
+    pub index_rebuild: Option<IndexRebuild>,
     /// The pages of the newest manifest in the archive.
     pub archived_manifest: Vec<Record>,
 }
@@ -82,8 +84,8 @@ pub(crate) struct ArchiveContext {
     /// The hash of the fleet's certificate.
     pub fleet_hash: blake3::Hash,
     pub snapshot: Arc<ArcSwap<Snapshot>>,
-    /// Restarts the node, so that the state machine learns of packs that were indexed after its start.
-    pub request_restart: Box<dyn Fn() + Send>,
+    /// Restarts the node, so that the state machine learns of payloads that were indexed after its start.
+    pub request_restart: RestartRequest,
     /// Takes the record file of an archived manifest that the start could not read.
     pub publish_manifest: Box<dyn Fn(Bytes) + Send>,
 }
@@ -111,7 +113,11 @@ fn open_with_manifest(store_config: &StoreConfig, assembler: &mut Assembler) -> 
     let sum_versions = |assembler: &Assembler| assembler.get_pages().get_manifest_pages().sum_versions();
     loop {
         let (fleet, version_sum) = (assembler.get_fleet(), sum_versions(assembler));
-        let (store, mut restored) = Store::open(&StoreConfig { fleet: fleet.clone(), ..store_config.clone() })?;
+        let (store, mut restored) = Store::open(&StoreConfig {
+            fleet: fleet.clone(),
+            rebuild_limits: RebuildLimits::BACKGROUND,
+            ..store_config.clone()
+        })?;
         assembler.restore_records(&mut restored.entries);
         // The kinds decide what an opening restores, and the members' keys what it takes back from the quarantine.
         let may_take_back =
@@ -124,7 +130,6 @@ fn open_with_manifest(store_config: &StoreConfig, assembler: &mut Assembler) -> 
 }
 
 /// Afterwards, `assembler` has the newest manifest and plan that the store and the archive have.
-#[cfg_attr(not(feature = "archive"), expect(unused_variables))]
 pub(crate) fn open_store(
     config: &Config,
     store_config: &StoreConfig,
@@ -136,7 +141,20 @@ pub(crate) fn open_store(
     if let Some(archive) = &config.archive {
         return connection::open_with_archive(config, archive, store_config, assembler, context);
     }
-    let (store, restored) = open_with_manifest(store_config, assembler)?;
-    config.check_archive(store_config, &store.read_archive_state()?)?;
-    Ok(OpenedStore { store, restored, archive: None, archive_worker: None, archived_manifest: Vec::new() })
+    loop {
+        let (store, restored) = open_with_manifest(store_config, assembler)?;
+        config.check_archive(store_config, &store.read_archive_state()?)?;
+        if let RebuildOutcome::Running(index_rebuild) = start_rebuild(&store, |_| Ok(false), &context.request_restart)?
+        {
+            let archived_manifest = Vec::new();
+            return Ok(OpenedStore {
+                store,
+                restored,
+                archive: None,
+                archive_worker: None,
+                index_rebuild,
+                archived_manifest,
+            });
+        }
+    }
 }

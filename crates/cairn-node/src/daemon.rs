@@ -29,6 +29,7 @@ use crate::first_contacts::FirstContacts;
 use crate::fleet::pages::decode_record_file;
 use crate::fleet::{Assembler, Bundle, Keyring};
 use crate::handle::{NodeHandle, Reporter, Snapshot};
+use crate::index_rebuild::IndexRebuild;
 use crate::link::{LinkManager, LinkSettings, TlsConfigs, bind_sockets};
 use crate::put::MAX_READ_AHEAD_PUT_COUNT;
 use crate::run_sealing::seal_runs_continuously;
@@ -44,6 +45,7 @@ pub struct Daemon {
     stop_links: Arc<Notify>,
     threads: Vec<JoinHandle<()>>,
     archive_worker: Option<Box<dyn Send + Sync>>,
+    index_rebuild: Option<IndexRebuild>,
 }
 
 impl Daemon {
@@ -76,10 +78,10 @@ impl Daemon {
         let archive_context = ArchiveContext {
             fleet_hash,
             snapshot: snapshot.clone(),
-            request_restart: Box::new(move || restart_sender.notify_one()),
+            request_restart: Arc::new(move || restart_sender.notify_one()),
             publish_manifest: Box::new(build_manifest_publisher(reporter.clone(), keyring.clone())),
         };
-        let OpenedStore { store, restored, archive, archive_worker, archived_manifest } =
+        let OpenedStore { store, restored, archive, archive_worker, index_rebuild, archived_manifest } =
             open_store(&config, &store_config, &mut assembler, archive_context)?;
         manifest_records.extend(archived_manifest);
         // The state machine decides as it starts, so it must never see the older manifest of the bundle.
@@ -159,6 +161,7 @@ impl Daemon {
             stop_links: stop_links.clone(),
             threads: Vec::new(),
             archive_worker,
+            index_rebuild,
         };
         workers.spawn(async move { clock.follow_file().await });
         let poll_period = if daemon.archive_worker.is_some() { ARCHIVE_POLL_PERIOD } else { POLL_PERIOD };
@@ -188,7 +191,7 @@ impl Daemon {
         self.link_address
     }
 
-    /// Completes if only a restart lets the node go on: its index is damaged, or has gained packs since the start.
+    /// Completes if only a restart lets the node go on: its index is damaged or rebuilt, or has gained packs.
     pub async fn wait_for_restart_request(&self) {
         self.restart_request.notified().await;
     }
@@ -198,6 +201,7 @@ impl Drop for Daemon {
     fn drop(&mut self) {
         // This also ends the reads of packs for which the links wait.
         self.archive_worker = None;
+        self.index_rebuild = None;
         self.stop_links.notify_one();
         self.handle.reporter.submit_command(|driver| driver.is_stopping = true);
         for thread in self.threads.drain(..) {

@@ -17,6 +17,7 @@ mod driver;
 mod first_contacts;
 mod handle;
 mod headers;
+mod index_rebuild;
 mod link;
 mod log_queue;
 mod missed_passes;

@@ -16,6 +16,7 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::config::StoreConfig;
 use crate::directory::{Directory, measure_file_system};
 use crate::packs::ArchiveState;
+use crate::rebuild::InterimState;
 
 /// How long a write that failed for lack of space bounds the capacity. A user's or project's disk quota shows only so.
 const FAILED_WRITE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -54,8 +55,11 @@ pub struct CapacityMeter {
 }
 
 impl CapacityMeter {
-    pub fn new(config: &StoreConfig) -> Self {
-        let quota_bytes = get_capacity_bytes(config.storage_bytes);
+    pub fn new(config: &StoreConfig, interim: Option<InterimState>) -> Self {
+        let mut quota_bytes = get_capacity_bytes(config.storage_bytes);
+        if let Some(interim) = interim {
+            quota_bytes = quota_bytes.saturating_sub(interim.footprint_bytes).min(interim.max_used_bytes);
+        }
         Self {
             quota_bytes,
             margin_bytes: 4 * config.get_reserve_share_bytes(),

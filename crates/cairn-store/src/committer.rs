@@ -203,8 +203,9 @@ impl Committer {
             };
         }
         let (volume, partial_bytes) = (&self.volume, partials.into_values().map(get_allocated_bytes).sum::<u64>());
-        let whole_bytes =
-            self.index.state.footprint_bytes.saturating_sub(volume.capacity.get_packed_bytes() + partial_bytes);
+        let unindexed_bytes = volume.rebuild.as_ref().map_or(0, |rebuild| rebuild.state.footprint_bytes);
+        let whole_bytes = unindexed_bytes
+            + self.index.state.footprint_bytes.saturating_sub(volume.capacity.get_packed_bytes() + partial_bytes);
         let segment_count = volume.records.segments.get_segment_count();
         volume.directory.write_generation(self.index.synced_state.generation, segment_count, whole_bytes, is_synced);
     }

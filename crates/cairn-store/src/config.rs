@@ -13,6 +13,7 @@ use cairn_model::record::Signer;
 use cairn_model::storage::{StorageClass, StorageProfile, Unreadable, get_capacity_bytes};
 
 use crate::directory::measure_file_system;
+use crate::rebuild::RebuildLimits;
 
 #[derive(Clone)]
 pub struct StoreConfig {
@@ -26,6 +27,7 @@ pub struct StoreConfig {
     pub storage_bytes: u64,
     /// The page cache of the index's writer. It also bounds that of each reader.
     pub index_cache_bytes: u64,
+    pub rebuild_limits: RebuildLimits,
     /// Must return quickly. [`Notice::Corrupted`] arrives in order with the callbacks of writes and transactions.
     pub listener: Arc<dyn Fn(Notice) + Send + Sync>,
     /// Runs after each commit, once reads can see it. Must return quickly.
@@ -57,6 +59,7 @@ impl StoreConfig {
             owner_fleet: None,
             storage_bytes,
             index_cache_bytes,
+            rebuild_limits: RebuildLimits::FOREGROUND,
             listener,
             commit_listener: Arc::new(|| ()),
             missing_record_count: Arc::default(),
@@ -118,6 +121,8 @@ pub enum DurableStep {
     CommitIndex {
         is_synced: bool,
     },
+    /// A rebuilt index takes the place of the interim index.
+    ReplaceIndex,
     SyncGeneration,
     PunchHole,
 }

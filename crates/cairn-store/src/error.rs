@@ -59,6 +59,8 @@ pub enum StoreError {
     ArchiveUnavailable(String),
     #[error("the scan has stopped at its caller's limit")]
     ScanStopped,
+    #[error("the rebuild of the index was cancelled")]
+    RebuildCancelled,
     #[error("disk operation failed: {0}")]
     Io(Arc<io::Error>),
 }

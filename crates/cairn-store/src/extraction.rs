@@ -59,7 +59,8 @@ impl Extraction {
     fn has_current_index(&self) -> Result<bool> {
         // Every release writes the bound. Without it, the index may also lack its log.
         let Some(min_generation) = read_generation(&self.directory) else { return Ok(false) };
-        let generation = IndexView::open(&self.directory).ok().flatten().and_then(|index| index.read_generation().ok());
+        let generation =
+            IndexView::open(&self.directory).ok().flatten().and_then(|index| index.read_generation().ok()?);
         Ok(generation >= Some(min_generation) && !is_rebuild_unfinished(&self.directory)?)
     }
 

@@ -24,6 +24,7 @@ use crate::index::read::read_entries;
 use crate::index::row::visit_rows;
 use crate::index::{INDEX_FILE, LOG_FILE, SHARED_MEMORY_FILE};
 use crate::packs::{ArchiveState, read_archive_state};
+use crate::rebuild::is_index_incomplete;
 use crate::record::Records;
 use crate::upgrade::{estimate_required_bytes, list_evictable_records, measure_available_bytes, sum_payload_bytes};
 
@@ -120,8 +121,10 @@ impl IndexView {
         if has_archive { read_archive_state(&self.connection) } else { Ok(ArchiveState::default()) }
     }
 
-    pub(crate) fn read_generation(&self) -> Result<i64> {
-        Ok(self.connection.query_row("SELECT generation FROM state", [], |row| row.get(0))?)
+    /// Returns `None` during a rebuild in the background.
+    pub(crate) fn read_generation(&self) -> Result<Option<i64>> {
+        let generation = self.connection.query_row("SELECT generation FROM state", [], |row| row.get(0))?;
+        Ok((!is_index_incomplete(&self.connection)?).then_some(generation))
     }
 
     pub fn read_entries(&self) -> Result<Vec<(Bytes, Bytes)>> {

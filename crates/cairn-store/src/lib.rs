@@ -35,10 +35,12 @@ mod listing;
 mod lookup;
 mod packs;
 pub mod page_cache;
+mod parallel;
 mod payload;
 mod payload_store;
 mod prefix_lookup;
 mod quarantine;
+mod rebuild;
 mod record;
 mod recovery;
 mod region;
@@ -76,8 +78,10 @@ pub use packs::{
     ArchiveBinding, ArchiveState, BuiltPack, CheckSummary, IndexedPack, Outage, PackEntry, PackPlan, PackReader,
     PackScan, Planning, PreparedPack, StoredPack, scan_pack,
 };
+pub use parallel::map_in_parallel;
 pub use payload::PayloadReader;
 pub use quarantine::QuarantineSummary;
+pub use rebuild::{IndexBuilder, PackRows, RebuildLimits, RebuildProgress};
 pub use repair::{RepairReport, check_directory, repair_directory, visit_indexed_packs};
 pub use runs::{RunLimits, RunPages, RunScan, RunSealer, RunSource, SealerProgress, SharedSnapshot};
 pub use scrub::{DamageReport, ScrubReport};

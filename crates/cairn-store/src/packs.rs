@@ -24,9 +24,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rusqlite::{Connection, Params};
 
-pub use self::adoption::PreparedPack;
+pub use self::adoption::{PreparedPack, insert_further_copy, insert_pack};
 use self::checks::record_damaged_object;
-pub use self::checks::{CheckSummary, record_packed_removal, request_other_copies};
+pub use self::checks::{CheckSummary, mark_unverified, record_packed_removal, request_other_copies};
 pub use self::format::{PackEntry, PackScan, scan_pack};
 pub use self::outage::Outage;
 pub use self::release::count_damaged_payloads;
@@ -91,7 +91,7 @@ pub struct ArchiveState {
     pub packed_footprint_bytes: u64,
 }
 
-fn get_pack_addresses(number: u32) -> Range<u64> {
+pub fn get_pack_addresses(number: u32) -> Range<u64> {
     let start = FIRST_PACKED_ADDRESS + (u64::from(number) << OFFSET_BIT_COUNT);
     start..start + (1 << OFFSET_BIT_COUNT)
 }

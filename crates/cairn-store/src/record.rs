@@ -297,16 +297,22 @@ impl Records {
 
     /// Returns the first record inside `range` whose whole payload is intact. `range` starts on an aligned address. Adds
     /// the addresses to `unreadable` where a media error may have hidden an earlier one.
-    pub fn find_whole_record(
+    pub fn find_whole_record(&self, range: Range<u64>, unreadable: &mut Vec<Range<u64>>) -> Result<Option<RecordHead>> {
+        self.find_record_starting_in(range.clone(), range.end, unreadable)
+    }
+
+    /// As [`Self::find_whole_record`], for a record that may extend beyond `range`, up to `end_address`.
+    pub fn find_record_starting_in(
         &self,
         mut range: Range<u64>,
+        end_address: u64,
         unreadable: &mut Vec<Range<u64>>,
     ) -> Result<Option<RecordHead>> {
         while let Some(prefix) = self.find_prefix(range.clone(), unreadable)? {
             let claimed = self.get_range(&prefix.location);
             // An incomplete record may be a stale one, inside which a newer record starts.
             range.start = claimed.start + self.alignment_bytes;
-            if claimed.end <= range.end {
+            if claimed.end <= end_address {
                 match self.verify_unindexed(prefix) {
                     Err(error) if error.is_media_error() => unreadable.push(claimed),
                     Err(error) if error.is_unreadable_record() => {}

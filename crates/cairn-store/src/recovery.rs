@@ -7,7 +7,8 @@
 //! 4. The rest of the gaps is freed.
 //! 5. Intact records in the quarantine are adopted (`quarantined`).
 //!
-//! Rebuilding a damaged index is the same procedure, starting from an empty index and the `salvage` of the old one.
+//! Rebuilding a damaged index is the same procedure, starting from an empty index and the `salvage` of the old one. A
+//! station with a large store leaves that to the [`crate::rebuild`] in the background.
 //!
 //! | Event | Result |
 //! | --- | --- |
@@ -37,6 +38,7 @@ use cairn_model::item::Item;
 use cairn_model::storage::{
     LostPayload, PartialPayload, RestoredState, StorageClass, StorageProfile, get_allocated_bytes,
 };
+use prost::Message as _;
 use roaring::RoaringBitmap;
 
 use self::gaps::{Gaps, find_gaps};
@@ -66,6 +68,10 @@ use crate::index::streams::{read_changed_streams, read_live_alias_set, read_reti
 use crate::index::write::{Durability, Index, IndexChange};
 use crate::packs::read_archive_state;
 use crate::quarantine::{CONTROL_RECORDS_FILE, MISSING_RECORDS_FILE};
+use crate::rebuild::{
+    INTERIM_ENTRY_KEY, InterimState, MAX_MERGE_COUNT, UNEXAMINED_ENTRY_KEY, install_merged_index, merge_interim_index,
+    plan_interim_index, read_interim_state, read_unexamined_state, remove_build_directory,
+};
 use crate::record::{Location, RecordHead, Records};
 use crate::retention::index_record;
 use crate::space::Allocator;
@@ -80,6 +86,9 @@ const ADOPTION_PASS_COUNT: usize = 2;
 const ADOPTION_BATCH_COUNT: usize = 1024;
 /// The log of one such batch fits in the reserved space.
 const FULL_DISK_BATCH_COUNT: usize = 16;
+
+/// The cause of a rebuild that takes over from one in the background.
+const UNFINISHED_CAUSE: &str = "its rebuild in the background is unfinished";
 
 /// How much of the directory an opening examines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -128,7 +137,18 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
         upgrade_index(config, &directory, &records, index_file, is_disk_full)?;
         directory.write_identity()?;
         index_file.add_checksums()?;
-        Recovery::new(config, &directory, &records, index_file)?.recover_index(thoroughness)
+        let recover_index = || Recovery::new(config, &directory, &records, index_file)?.recover_index(thoroughness);
+        let recovered = recover_index()?;
+        let Some(interim) = read_interim_state(&recovered.index.connection)?.filter(|interim| interim.is_built) else {
+            return Ok(recovered);
+        };
+        let missing_count = recovered.missing_count;
+        match merge_interim_index(config, recovered.index, interim, &records) {
+            Ok(()) => install_merged_index(config, index_file)?,
+            Err(error) => tracing::error!(%error, "cannot change to the rebuilt index; building it again"),
+        }
+        recover_index()
+            .map(|recovered| Recovered { missing_count: missing_count + recovered.missing_count, ..recovered })
     };
     let first_result = loop {
         let cause = match directory.retry_with_reserved_space(|is_full| open_index(&mut index_file, is_full)) {
@@ -152,6 +172,7 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
     }
     let (recovered, rebuild_cause) = match first_result {
         Err(StoreError::IndexDamaged(cause) | StoreError::IndexUnreadable(cause)) => {
+            let may_defer = thoroughness == Thoroughness::Start && cause != UNFINISHED_CAUSE;
             tracing::warn!(%cause, "rebuilding the damaged index from the records");
             let rebuild_index = |has_failed: bool| {
                 let is_disk_full = has_failed || is_nearly_full(&config.directory);
@@ -159,9 +180,13 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
                 reload_index_files(&config.directory);
                 let salvage = Salvage::prepare(&directory, &index_file, &records, is_forced)?;
                 directory.write_identity()?;
+                let old_index_bytes = index_file.read_size_bytes().unwrap_or(0);
                 index_file.delete_files()?;
+                remove_build_directory(&config.directory)?;
+                let plan_interim = || plan_interim_index(config, &records, &salvage, old_index_bytes);
+                let interim = (may_defer && !is_disk_full).then(plan_interim).transpose()?.flatten();
                 Recovery { is_disk_full, ..Recovery::new(config, &directory, &records, &index_file)? }
-                    .rebuild_index(&salvage)
+                    .rebuild_index(&salvage, interim)
             };
             (directory.retry_with_reserved_space(rebuild_index)?, Some(cause))
         }
@@ -175,7 +200,8 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
     let unmarked = read_unmarked_aliases(&index.connection)?;
     let space =
         Space { allocator, zero_fill, used_bytes: index.state.footprint_bytes - archive_state.packed_footprint_bytes };
-    let volume = Arc::new(Volume::new(config, directory, records, space, index.state.scrub_cursor));
+    let interim = read_interim_state(&index.connection)?;
+    let volume = Arc::new(Volume::new(config, directory, records, space, index.state.scrub_cursor, interim));
     volume.capacity.set_packed_totals(&archive_state, read_index_bytes(&index.connection)?);
     volume.change_retained(|ranges| retained.into_iter().for_each(|range| ranges.insert_range(range, None)));
     *volume.unreadable.lock() = unreadable;
@@ -190,6 +216,9 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
     committer.write_generation(&[], true);
     finish_rebuild(&config.directory)?;
     forget_freed_records(&config.directory)?;
+    if interim.is_none() {
+        remove_build_directory(&config.directory)?;
+    }
     committer.volume.directory.refill_reserved_space();
     Ok(RecoveredStore { committer, index_file, state, rebuild_cause, missing_count })
 }
@@ -264,7 +293,7 @@ impl<'a> Recovery<'a> {
             }
             Ok(unreadable)
         })?;
-        let missing_count = missing_rows.len() - unreadable.len() - evicted_count;
+        let mut missing_count = missing_rows.len() - unreadable.len() - evicted_count;
         if missing_count > 0 {
             tracing::error!(payload_count = missing_count, "the segments lack records that the index listed");
         }
@@ -275,30 +304,57 @@ impl<'a> Recovery<'a> {
             self.directory.quarantine.write_marker(MISSING_RECORDS_FILE)?;
         }
         let recovery_address = self.index.state.recovery_address;
-        let recovered =
-            if is_repair { self.reclaim_gaps(0, recovery_address) } else { self.reclaim_gaps(recovery_address, 0) };
-        Ok(Recovered { missing_count, unreadable, ..recovered? })
+        let (directory, unexamined) = (self.directory, read_unexamined_state(&self.index.connection)?);
+        let (suspect_end, indexed_bytes) =
+            (unexamined.as_ref().map_or(0, |it| it.end_address), self.sum_whole_bytes()?);
+        let mut recovered = if is_repair {
+            self.reclaim_gaps(0, recovery_address)?
+        } else {
+            self.reclaim_gaps(recovery_address, suspect_end)?
+        };
+        if let Some(unexamined) = unexamined {
+            let adopted_bytes = recovered.state.held_allocated_bytes.saturating_sub(indexed_bytes);
+            let missing_bytes = unexamined.missing_bytes.saturating_sub(adopted_bytes);
+            report_missing_bytes(directory, missing_bytes, unexamined.is_salvage_complete)?;
+            missing_count += usize::from(missing_bytes > 0);
+            recovered.index.commit_change(Durability::Synced, |change| change.set_entry(UNEXAMINED_ENTRY_KEY, None))?;
+        }
+        Ok(Recovered { missing_count, unreadable, ..recovered })
     }
 
-    fn rebuild_index(mut self, salvage: &Salvage) -> Result<Recovered> {
+    /// Returns the footprint of the whole payloads.
+    fn sum_whole_bytes(&self) -> Result<u64> {
+        let partials = select_rows(&self.index.connection, "INDEXED BY partial_payloads WHERE chunks IS NOT NULL", [])?;
+        let partial_bytes = partials.iter().map(|row| get_allocated_bytes(row.location.size_bytes)).sum();
+        Ok(self.index.state.footprint_bytes.saturating_sub(partial_bytes))
+    }
+
+    /// With an `interim` state, it examines no earlier record.
+    fn rebuild_index(mut self, salvage: &Salvage, interim: Option<InterimState>) -> Result<Recovered> {
         self.index.advance_generation_to_clock();
         self.index.commit_change(Durability::Synced, |change| {
             change.start_epoch()?;
+            if let Some(interim) = interim {
+                change.state.recovery_address = interim.end_address;
+                change.set_entry(INTERIM_ENTRY_KEY, Some(&interim.encode_to_vec()))?;
+            }
             salvage.restore_tables(change, &self.config.fleet)
         })?;
         self.empty_log_if_full()?;
         self.salvaged_custody = salvage.get_custody();
         let (directory, expected_bytes) = (self.directory, read_record_footprint_bytes(&self.config.directory));
-        let recovered = self.reclaim_gaps(0, u64::MAX)?;
-        // Zeros look like free space, and no row is left to tell how many records they have replaced.
-        let missing_bytes = expected_bytes.unwrap_or(0).saturating_sub(recovered.state.held_allocated_bytes);
-        if missing_bytes > 0 {
-            tracing::error!(missing_bytes, "the segments lack records that the index listed");
-        }
         // The opening goes on to overwrite the bound, which is the only other evidence.
-        if !salvage.is_complete && (missing_bytes > 0 || expected_bytes.is_none()) {
+        if !salvage.is_complete && expected_bytes.is_none() {
             directory.quarantine.write_marker(MISSING_RECORDS_FILE)?;
         }
+        if let Some(InterimState { end_address, .. }) = interim {
+            // The builder lists records that the last process may not have synced.
+            self.records.segments.sync_range(0..end_address)?;
+            return self.reclaim_gaps(end_address, 0);
+        }
+        let recovered = self.reclaim_gaps(0, u64::MAX)?;
+        let missing_bytes = expected_bytes.unwrap_or(0).saturating_sub(recovered.state.held_allocated_bytes);
+        report_missing_bytes(directory, missing_bytes, salvage.is_complete)?;
         Ok(Recovered { missing_count: salvage.missing_count.max((missing_bytes > 0).into()) as usize, ..recovered })
     }
 
@@ -316,6 +372,11 @@ impl<'a> Recovery<'a> {
         }
         if generation == 0 && self.records.segments.find_end_address()? > 0 {
             return Err(StoreError::from_index_damage("it is empty"));
+        }
+        if let Some(interim) = read_interim_state(&self.index.connection)?
+            && (is_repair || !self.config.rebuild_limits.allows_background() || interim.merge_count >= MAX_MERGE_COUNT)
+        {
+            return Err(StoreError::from_index_damage(UNFINISHED_CAUSE));
         }
         if is_repair {
             check_consistency(&self.index.connection)
@@ -524,6 +585,7 @@ impl<'a> Recovery<'a> {
             entries: read_entries(connection)?,
             lost: read_losses(connection)?,
             headers: read_restored_headers(connection)?,
+            is_rebuilding: read_interim_state(connection)?.is_some(),
             ..RestoredState::default()
         };
         for (row, envelope) in partials {
@@ -551,6 +613,17 @@ impl<'a> Recovery<'a> {
         let decode = |row: &rusqlite::Row| decoder.decode_item(row).map(|item| (item.alias, Arc::new(item)));
         Ok(statement.query_and_then([], decode)?.collect::<Result<BTreeMap<_, _>>>()?.into_values().collect())
     }
+}
+
+/// Zeros look like free space, and without a complete salvage no row is left to tell which records they have replaced.
+fn report_missing_bytes(directory: &Directory, missing_bytes: u64, is_salvage_complete: bool) -> Result<()> {
+    if missing_bytes > 0 {
+        tracing::error!(missing_bytes, "the segments lack records that the index listed");
+        if !is_salvage_complete {
+            directory.quarantine.write_marker(MISSING_RECORDS_FILE)?;
+        }
+    }
+    Ok(())
 }
 
 fn merge_addresses(ranges: &[DamagedRange]) -> Vec<Range<u64>> {

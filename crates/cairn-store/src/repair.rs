@@ -18,6 +18,7 @@ use crate::index::damage::read_losses;
 use crate::index::file::{IndexFile, reload_index_files};
 use crate::index::row::visit_rows;
 use crate::packs::{FIRST_PACKED_ADDRESS, StoredPack, count_damaged_payloads, visit_packs};
+use crate::rebuild::is_index_incomplete;
 use crate::record::Records;
 use crate::recovery::{Thoroughness, is_rebuild_unfinished, recover_store};
 use crate::scrub::DamageReport;
@@ -112,7 +113,10 @@ fn describe_corrected_pages(page_count: u64) -> Option<String> {
 fn check_index(config: &StoreConfig, connection: &Connection) -> Result<()> {
     check_consistency(connection)?;
     let generation: i64 = connection.query_row("SELECT generation FROM state", [], |row| row.get(0))?;
-    if is_rebuild_unfinished(&config.directory)? || Some(generation) < read_generation(&config.directory) {
+    if is_rebuild_unfinished(&config.directory)?
+        || is_index_incomplete(connection)?
+        || Some(generation) < read_generation(&config.directory)
+    {
         return Err(StoreError::from_index_damage("it lacks commits, or is marked for a rebuild"));
     }
     Ok(())

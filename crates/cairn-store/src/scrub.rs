@@ -14,6 +14,7 @@ use crate::error::{Result, StoreError};
 use crate::index::row::select_rows;
 use crate::packs::FIRST_PACKED_ADDRESS;
 use crate::quarantine::QuarantineSummary;
+use crate::rebuild::RebuildProgress;
 use crate::store::Store;
 
 /// The result of one [`Store::scrub_payloads`].
@@ -36,6 +37,8 @@ pub struct DamageReport {
     pub retained_bytes: u64,
     /// The id prefixes of the sole copies that are still indexed, but whose last read failed with a media error.
     pub unreadable_id_prefixes: Vec<u64>,
+    /// Present while [`Store::is_rebuilding`].
+    pub rebuild: Option<RebuildProgress>,
     /// The start of each retained range whose record is unknown.
     unidentified_addresses: Vec<u64>,
     /// Unidentified bytes may have been a sole copy.
@@ -55,6 +58,13 @@ impl DamageReport {
     /// Returns one sentence per kind of damage, with what the operator can do.
     pub fn list_warnings(&self) -> Vec<String> {
         let mut warnings = Vec::new();
+        if let Some(RebuildProgress { found_count, error }) = &self.rebuild {
+            warnings.push(format!(
+                "this station is rebuilding its index, and has found {found_count} earlier observations; until it has \
+                 all, it saves and serves only new ones"
+            ));
+            warnings.extend(error.iter().map(|error| format!("an attempt to rebuild the index has failed: {error}")));
+        }
         let file_count = self.quarantine.record_count + self.quarantine.unidentified_files.len() as u64;
         if file_count > 0 {
             warnings.push(format!(
@@ -148,6 +158,7 @@ impl Store {
             retained_bytes: volume.capacity.get_retained_bytes(),
             unidentified_addresses: volume.retained.lock().list_unidentified_addresses(),
             unreadable_id_prefixes,
+            rebuild: volume.rebuild.as_ref().map(|rebuild| rebuild.progress.lock().clone()),
             has_sole_copies: volume.directory.profile.has_sole_copies,
         })
     }

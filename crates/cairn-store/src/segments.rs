@@ -306,6 +306,13 @@ impl Segments {
         self.change_range(range, false, |_, _| Ok(()))
     }
 
+    /// Syncs the files of `range`, with one of them open at a time.
+    pub fn sync_range(&self, range: Range<u64>) -> io::Result<()> {
+        (range.start / SEGMENT_BYTES..range.end.div_ceil(SEGMENT_BYTES)).try_for_each(|segment| {
+            self.mark_dirty(segment * SEGMENT_BYTES..segment * SEGMENT_BYTES + 1).and_then(|()| self.sync_changes())
+        })
+    }
+
     /// Lets the disk work until [`Self::sync_changes`] is called.
     pub fn start_sync(&self) {
         let files = self.dirty_files.lock().clone();

@@ -19,6 +19,7 @@ use crate::directory::Directory;
 use crate::error::{Result, StoreError};
 use crate::index::damage::DamagedRange;
 use crate::packs::PackReader;
+use crate::rebuild::{InterimState, Rebuild};
 use crate::record::{Location, Records};
 use crate::recovery::mark_index_unreadable;
 use crate::removal_log::RemovalLog;
@@ -53,6 +54,8 @@ pub struct Volume {
     pub unreadable: Mutex<BTreeMap<Alias, u64>>,
     pub retained: Mutex<RetainedRanges>,
     pub removals: RemovalLog,
+    /// Present while the index is an interim one.
+    pub rebuild: Option<Rebuild>,
     /// The keys of the spatial index whose lack of runs has slowed a query.
     pub requested_run_keys: Mutex<BTreeSet<Tile>>,
     /// The removals of corrupt or unreadable payloads that have been submitted, and not refused.
@@ -110,7 +113,14 @@ impl Drop for Extent {
 }
 
 impl Volume {
-    pub fn new(config: &StoreConfig, directory: Directory, records: Records, space: Space, scrub_cursor: i64) -> Self {
+    pub fn new(
+        config: &StoreConfig,
+        directory: Directory,
+        records: Records,
+        space: Space,
+        scrub_cursor: i64,
+        interim: Option<InterimState>,
+    ) -> Self {
         Self {
             directory,
             records,
@@ -118,7 +128,8 @@ impl Volume {
             listener: config.listener.clone(),
             space: Mutex::new(space),
             scrub_cursor: scrub_cursor.into(),
-            capacity: CapacityMeter::new(config),
+            capacity: CapacityMeter::new(config, interim),
+            rebuild: interim.map(|state| Rebuild::new(config, state)),
             pack_reader: OnceLock::new(),
             unreadable: Mutex::default(),
             retained: Mutex::default(),

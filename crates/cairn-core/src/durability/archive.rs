@@ -165,6 +165,7 @@ pub struct Archive {
     unreadable: Unreadable,
     /// Held payloads that were unverified or unreadable, and have had no receipt of this station since.
     unsigned: AliasSet,
+    /// Also true while the store [rebuilds](crate::inventory::Inventory::is_rebuilding) its index.
     has_unindexed_packs: bool,
     /// The stations with [`ArchiveSummary::has_unnamed_outage`].
     failing_stations: BTreeSet<NodeId>,
@@ -195,7 +196,7 @@ pub struct Archive {
 impl Archive {
     /// Starts a new incarnation. The first [`Self::poll_changes`] calls compare the restored receipts with the
     /// restored payloads.
-    pub fn new(view: &ArchiveView, restored: RestoredArchive) -> Self {
+    pub fn new(view: &ArchiveView, restored: RestoredArchive, is_rebuilding: bool) -> Self {
         let mut entropy = Entropy::new(blake3::keyed_hash(&view.context.config.seed, b"archive").as_bytes());
         let stored = restored.entry.and_then(|bytes| StoredArchive::decode(bytes).ok()).unwrap_or_default();
         let stored_record = view.ledger.get_incarnations(view.context.id()).cloned();
@@ -220,7 +221,7 @@ impl Archive {
             unverified: AliasSet::new(),
             unreadable: Unreadable::default(),
             unsigned: AliasSet::new(),
-            has_unindexed_packs: false,
+            has_unindexed_packs: is_rebuilding,
             failing_stations: BTreeSet::new(),
             unchecked_streams: live_streams,
             lookup: None,

@@ -135,7 +135,7 @@ impl Station {
             arrival_reporter: ArrivalReporter::default(),
             backlog: ReplicationBacklog::default(),
             upload_review_timer: Timer::default(),
-            archive: Archive::new(&services.create_archive_view(), restored),
+            archive: Archive::new(&services.create_archive_view(), restored, services.inventory.is_rebuilding()),
             states: StateExchange::new(services),
             candidates: CandidateLoader::default(),
             replication: Replication::default(),
@@ -645,6 +645,7 @@ impl RoleHandler for Station {
     }
 
     fn set_unindexed_packs(&mut self, services: &mut Services, has_unindexed_packs: bool) {
+        let has_unindexed_packs = has_unindexed_packs || services.inventory.is_rebuilding();
         self.archive.set_unindexed_packs(&services.create_archive_view(), has_unindexed_packs);
         self.apply_archive_changes(services);
     }

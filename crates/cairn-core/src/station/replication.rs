@@ -94,13 +94,14 @@ impl Replication {
         services.links[peer].send_urgent(Message::Digest(digest));
     }
 
-    /// States what this station holds in each bucket that differs, so that `peer` can push the rest.
+    /// States what this station holds in each bucket that differs, so that `peer` can push the rest. While it
+    /// rebuilds its index it states nothing, because the peer would push the whole archive ahead of new items.
     pub fn receive_digest(&mut self, services: &mut Services, peer: NodeId, digest: &Digest) {
         let Services { context, inventory, records, links, counters, .. } = services;
         let link = &mut links[peer];
         let own = self.compute_digest(inventory, records, false);
         for (index, bucket) in self.buckets.iter().enumerate() {
-            if digest.item_hashes.get(index) != Some(&bucket.hash) {
+            if !inventory.is_rebuilding() && digest.item_hashes.get(index) != Some(&bucket.hash) {
                 counters.summary_bytes_sent += bucket.inventory.len() as u64;
                 link.send_bulk(bucket.inventory.clone());
             }

@@ -105,6 +105,11 @@ async fn find_envelope(node: &NodeHandle, id: ObservationId) -> ApiResult<(State
 /// Returns the envelopes under which `id` is held, also by a packed copy that is replacing a damaged one.
 pub async fn find_held_envelopes(node: &NodeHandle, id: ObservationId) -> ApiResult<Vec<Envelope>> {
     let envelopes = node.run_on_store(move |store| store.find_envelopes(id)).await??;
+    if envelopes.is_empty() && node.store().is_rebuilding() {
+        let detail =
+            format!("this station is rebuilding its index, and cannot tell whether it holds id {id}; ask another");
+        return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, detail));
+    }
     if envelopes.is_empty() { wait_for_packed_copy(node, id).await } else { Ok(envelopes) }
 }
 

@@ -17,6 +17,7 @@ use crate::Snapshot;
 use crate::config::Config;
 use crate::fleet::Assembler;
 use crate::fleet::pages::{FileVersion, encode_record_file};
+use crate::index_rebuild::{RebuildOutcome, start_rebuild};
 
 impl ArchiveHandle for ArchiveControl {
     fn get_location(&self) -> &str {
@@ -111,37 +112,51 @@ pub fn open_with_archive(
     };
     let open_store = |assembler: &mut Assembler| {
         let (store, restored) = open_with_manifest(store_config, assembler)?;
-        let archive = Archive::new(store.clone(), config.open_bucket()?, settings.clone());
+        let archive = Arc::new(Archive::new(store.clone(), config.open_bucket()?, settings.clone()));
         anyhow::Ok((store, restored, archive))
     };
-    let (mut store, mut restored, mut archive) = open_store(assembler)?;
-    let initial_count = store.read_archive_state()?.packed_count;
     let mut archived_manifest = Vec::new();
-    for file in run_outside_runtime(|| archive.connect_at_start())? {
-        match assembler.apply_record_file(file.bytes) {
-            Ok(records) => archived_manifest.extend(records),
-            Err(error) => tracing::error!("starting without a file of the archived manifest: {error:#}"),
+    let (store, restored, archive, index_rebuild) = loop {
+        let (mut store, mut restored, mut archive) = open_store(assembler)?;
+        let initial_count = store.read_archive_state()?.packed_count;
+        for file in run_outside_runtime(|| archive.connect_at_start())? {
+            match assembler.apply_record_file(file.bytes) {
+                Ok(records) => archived_manifest.extend(records),
+                Err(error) => tracing::error!("starting without a file of the archived manifest: {error:#}"),
+            }
         }
-    }
-    let previous_fleet = assembler.get_fleet();
-    assembler.take_changes();
-    store.set_fleet(assembler.get_fleet());
-    if store.read_archive_state()?.packed_count != initial_count || assembler.get_fleet().model != previous_fleet.model
-    {
-        drop((archive, store));
-        (store, restored, archive) = open_store(assembler)?;
-    }
+        let previous_fleet = assembler.get_fleet();
+        assembler.take_changes();
+        store.set_fleet(assembler.get_fleet());
+        if store.read_archive_state()?.packed_count != initial_count
+            || assembler.get_fleet().model != previous_fleet.model
+        {
+            if store.is_rebuilding() {
+                // The rebuild needs a connected archive.
+                continue;
+            }
+            drop((archive, store));
+            (store, restored, archive) = open_store(assembler)?;
+        }
+        let source = archive.clone();
+        match start_rebuild(&store, move |builder| source.add_packs(builder), &context.request_restart)? {
+            RebuildOutcome::Built => {}
+            RebuildOutcome::Running(index_rebuild) => break (store, restored, archive, index_rebuild),
+        }
+    };
     let aliases = store.read_unverified_aliases()?;
     (store_config.listener)(Notice::VerificationChanged { aliases, is_verified: false });
     let poll_manifest = Box::new(build_manifest_poller(context.snapshot));
     let publish_manifest = Box::new(move |manifest: ManifestFile| (context.publish_manifest)(manifest.bytes));
-    let callbacks = NodeCallbacks { request_restart: context.request_restart, poll_manifest, publish_manifest };
+    let request_restart = Box::new(move || (context.request_restart)());
+    let callbacks = NodeCallbacks { request_restart, poll_manifest, publish_manifest };
     let worker = ArchiveWorker::spawn(archive, callbacks)?;
     Ok(OpenedStore {
         store,
         restored,
         archive: Some(worker.get_control()),
         archive_worker: Some(Box::new(worker)),
+        index_rebuild,
         archived_manifest,
     })
 }

@@ -102,9 +102,14 @@ impl IndexFile {
 
     /// Returns whether the file is missing or has no bytes.
     pub fn is_empty(&self) -> Result<bool> {
+        Ok(self.read_size_bytes()? == 0)
+    }
+
+    /// Returns 0 if the file is missing.
+    pub fn read_size_bytes(&self) -> Result<u64> {
         let path = self.directory.join(INDEX_FILE);
         let metadata = ignore_unlisted_file(&path, path.metadata()).map_err(convert_read_error)?;
-        Ok(metadata.is_none_or(|metadata| metadata.len() == 0))
+        Ok(metadata.map_or(0, |metadata| metadata.len()))
     }
 
     /// Returns the device and the inode to which the index's path leads now.
@@ -187,7 +192,7 @@ impl IndexFile {
         Ok(corrected_count)
     }
 
-    fn remove_log(&self) -> io::Result<()> {
+    pub fn remove_log(&self) -> io::Result<()> {
         [LOG_FILE, SHARED_MEMORY_FILE].iter().try_for_each(|name| remove_if_present(&self.directory.join(name)))
     }
 

@@ -11,8 +11,9 @@ use rusqlite::{Connection, OptionalExtension};
 
 use super::file::IndexFile;
 use crate::error::{Result, StoreError};
+use crate::rebuild::{INTERIM_ENTRY_KEY, UNEXAMINED_ENTRY_KEY};
 
-/// The store's own entry. The keys of the state machine's start with a letter.
+/// The store's own entries start with a zero byte. The keys of the state machine's start with a letter.
 pub const UNMARKED_ENTRY_KEY: &[u8] = b"\0unmarked";
 /// Each connection takes two file descriptors, and has its own page cache.
 const MAX_CONNECTION_COUNT: usize = 16;
@@ -102,18 +103,22 @@ pub fn select_alias_set(connection: &Connection, sql: &str, parameters: impl rus
     Ok(set)
 }
 
-/// Returns all entries, sorted by key.
+/// Returns the state machine's entries, sorted by key.
 pub fn read_entries(connection: &Connection) -> Result<Vec<(Bytes, Bytes)>> {
-    let mut statement = connection.prepare("SELECT key, value FROM entries WHERE key != ? ORDER BY key")?;
+    let mut statement = connection.prepare("SELECT key, value FROM entries WHERE key NOT IN (?, ?, ?) ORDER BY key")?;
     let decode = |row: &rusqlite::Row| Ok((row.get::<_, Vec<u8>>(0)?.into(), row.get::<_, Vec<u8>>(1)?.into()));
-    statement.query_and_then([UNMARKED_ENTRY_KEY], decode)?.collect()
+    statement.query_and_then([UNMARKED_ENTRY_KEY, INTERIM_ENTRY_KEY, UNEXAMINED_ENTRY_KEY], decode)?.collect()
 }
 
 /// Decodes the entry of `key`, or returns the default if there is none.
 pub fn read_entry<Value: prost::Message + Default>(connection: &Connection, key: &[u8]) -> Result<Value> {
+    find_entry(connection, key).map(Option::unwrap_or_default)
+}
+
+pub fn find_entry<Value: prost::Message + Default>(connection: &Connection, key: &[u8]) -> Result<Option<Value>> {
     let sql = "SELECT value FROM entries WHERE key = ?";
     let value: Option<Vec<u8>> = connection.query_row(sql, [key], |row| row.get(0)).optional()?;
-    Value::decode(&value.unwrap_or_default()[..]).map_err(StoreError::from_index_damage)
+    value.map(|value| Value::decode(&value[..]).map_err(StoreError::from_index_damage)).transpose()
 }
 
 /// See [`crate::committer::Committer::unmarked`].

@@ -8,6 +8,7 @@ use cairn_model::item::{ByteRange, CHUNK_BYTES};
 use roaring::RoaringBitmap;
 use rusqlite::{Connection, Params};
 
+use super::write::MAX_INLINE_ENVELOPE_BYTES;
 use crate::error::{Result, StoreError};
 use crate::packs::{FIRST_PACKED_ADDRESS, get_pack_offset};
 use crate::payload_store::PayloadStore;
@@ -25,6 +26,14 @@ pub struct PayloadRow {
 }
 
 impl PayloadRow {
+    pub fn new(arrival: i64, envelope: &Envelope, address: u64, chunks: Option<RoaringBitmap>) -> Self {
+        let bytes = envelope.as_bytes();
+        let inline_envelope =
+            (bytes.len() <= MAX_INLINE_ENVELOPE_BYTES || address >= FIRST_PACKED_ADDRESS).then(|| bytes.clone());
+        let (location, id_prefix) = (Location::new(envelope, address), envelope.id().to_prefix());
+        Self { arrival, location, id_prefix, chunks, inline_envelope }
+    }
+
     /// SQLite has no checksums, and a wrong address would make a deletion punch a hole in another record.
     pub fn compute_checksum(&self) -> i64 {
         let Location { alias, address, envelope_bytes, size_bytes } = self.location;

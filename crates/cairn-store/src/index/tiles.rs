@@ -149,6 +149,15 @@ impl SpatialRows {
             let mut predecessors = self.successor.iter().flat_map(Successor::iter_predecessors);
             predecessors.try_for_each(|prefix| record_correction(connection, prefix))?;
         }
+        self.insert_successor(connection, arrival)
+    }
+
+    /// Yields the columns of each row of `tiles`, except `arrival`.
+    pub fn iter_rows(&self) -> impl Iterator<Item = (i64, Timestamp, &[u8])> {
+        self.keys.iter().map(|key| (key.0 as i64, self.captured_at, &self.value[..]))
+    }
+
+    pub fn insert_successor(&self, connection: &Connection, arrival: i64) -> Result<()> {
         self.successor.as_ref().map_or(Ok(()), |successor| successor.insert(connection, arrival))
     }
 }

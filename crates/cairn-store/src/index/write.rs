@@ -1,6 +1,5 @@
 //! The index's one writing connection.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -71,7 +70,7 @@ pub struct Index {
     pub synced_state: IndexState,
     /// No commit has succeeded since the start, or since one failed.
     is_sync_due: bool,
-    profile: StorageProfile,
+    pub profile: StorageProfile,
     log_path: PathBuf,
     max_log_bytes: u64,
     fault_injector: FaultInjector,
@@ -186,6 +185,15 @@ impl Index {
         Ok(self.connection.execute_batch("PRAGMA wal_checkpoint(RESTART)")?)
     }
 
+    /// Succeeds only if the database file then has every commit, durably.
+    pub fn close_without_log(self) -> Result<()> {
+        self.connection.pragma_update(None, "synchronous", "FULL")?;
+        if self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0))? {
+            return Err(std::io::Error::other("another process is reading the index").into());
+        }
+        Ok(self.connection.close().map_err(|(_, error)| error)?)
+    }
+
     /// Empties the log if overlapping readers or a large transaction have let it outgrow its share of the quota.
     pub fn limit_log(&self) -> Result<()> {
         if self.log_path.metadata()?.len() > self.max_log_bytes {
@@ -207,12 +215,43 @@ pub fn locate_bit(alias: Alias) -> (i64, u32, i64) {
     (alias.stream.0 as i64, alias.sequence / 64, 1 << (alias.sequence % 64))
 }
 
-pub fn split_into_words(aliases: &AliasSet) -> impl Iterator<Item = (i64, u32, i64)> + use<> {
-    let mut words = BTreeMap::<_, i64>::new();
-    for (stream, word, bit) in aliases.iter().map(locate_bit) {
-        *words.entry((stream, word)).or_default() |= bit;
+pub fn split_into_words(aliases: &AliasSet) -> impl Iterator<Item = (i64, u32, i64)> {
+    aliases.iter_streams().flat_map(|(stream, sequences)| {
+        sequences.iter_words().map(move |(word, bits)| (stream.0.cast_signed(), word, bits.cast_signed()))
+    })
+}
+
+/// Writes only the table `payloads`. A partial payload has no `spatial_rows`.
+pub fn insert_payload_row(
+    connection: &Connection,
+    row: &PayloadRow,
+    envelope: &Envelope,
+    spatial_rows: Option<&SpatialRows>,
+) -> Result<()> {
+    let (location, metadata, mut chunk_bytes) = (&row.location, &envelope.header().metadata, None);
+    if let Some(chunks) = &row.chunks {
+        chunks.serialize_into(chunk_bytes.insert(Vec::new()))?;
     }
-    words.into_iter().map(|((stream, word), bits)| (stream, word, bits))
+    let sql = "INSERT INTO payloads VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)";
+    connection.prepare_cached(sql)?.execute(params![
+        row.arrival,
+        location.alias.stream.0 as i64,
+        location.alias.sequence,
+        location.address as i64,
+        location.envelope_bytes,
+        location.size_bytes,
+        row.id_prefix as i64,
+        row.compute_checksum(),
+        metadata.captured_at,
+        metadata.position.lat_e7,
+        metadata.position.lon_e7,
+        metadata.kind,
+        spatial_rows.and_then(SpatialRows::get_first_key),
+        spatial_rows.map_or_else(Vec::new, SpatialRows::encode_keys),
+        chunk_bytes,
+        row.inline_envelope.as_deref(),
+    ])?;
+    Ok(())
 }
 
 impl IndexChange<'_> {
@@ -227,46 +266,17 @@ impl IndexChange<'_> {
         envelope: &Envelope,
         item: &Item,
         address: u64,
-        chunks: Option<RoaringBitmap>,
+        mut chunks: Option<RoaringBitmap>,
         model: &ValueModel,
     ) -> Result<()> {
         self.state.generation += 1;
         self.state.footprint_bytes += get_allocated_bytes(item.size_bytes);
-        let (arrival, location) = (self.state.generation, Location::new(envelope, address));
-        let inline_envelope = Some(envelope.as_bytes().clone())
-            .filter(|bytes| bytes.len() <= MAX_INLINE_ENVELOPE_BYTES || address >= FIRST_PACKED_ADDRESS);
-        let mut row = PayloadRow { arrival, location, id_prefix: item.id_prefix, chunks, inline_envelope };
-        let (metadata, mut chunk_bytes) = (&envelope.header().metadata, None);
-        let spatial_rows = match &mut row.chunks {
-            // A station's query lists few of the rows that it scans, so longer rows would only slow it.
-            None => Some(SpatialRows::new(item, envelope, model.resolution, self.profile.copies_headers)),
-            Some(chunks) => {
-                chunks.optimize();
-                chunks.serialize_into(chunk_bytes.insert(Vec::new()))?;
-                None
-            }
-        };
-        self.execute(
-            "INSERT INTO payloads VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
-            params![
-                arrival,
-                item.alias.stream.0 as i64,
-                item.alias.sequence,
-                address as i64,
-                location.envelope_bytes,
-                item.size_bytes,
-                item.id_prefix as i64,
-                row.compute_checksum(),
-                metadata.captured_at,
-                item.position.lat_e7,
-                item.position.lon_e7,
-                metadata.kind,
-                spatial_rows.as_ref().and_then(SpatialRows::get_first_key),
-                spatial_rows.as_ref().map_or_else(Vec::new, SpatialRows::encode_keys),
-                chunk_bytes,
-                row.inline_envelope.as_deref(),
-            ],
-        )?;
+        chunks.iter_mut().for_each(|chunks| _ = chunks.optimize());
+        let (arrival, row) = (self.state.generation, PayloadRow::new(self.state.generation, envelope, address, chunks));
+        // A station's query lists few of the rows that it scans, so longer rows would only slow it.
+        let spatial_rows =
+            row.is_whole().then(|| SpatialRows::new(item, envelope, model.resolution, self.profile.copies_headers));
+        insert_payload_row(self.connection, &row, envelope, spatial_rows.as_ref())?;
         if let Some(spatial_rows) = spatial_rows {
             spatial_rows.insert(self.connection, self.profile, Holding::Payload, arrival)?;
         }

@@ -10,7 +10,9 @@ use cairn_model::storage::{StorageClass, get_allocated_bytes};
 use rusqlite::Connection;
 
 use super::checks::mark_unverified;
-use super::{PackEntry, StoredPack, add_packed_totals, find_pack, get_address_parameters, get_pack_addresses};
+use super::{
+    PackEntry, StoredPack, add_packed_totals, find_pack, get_address_parameters, get_pack_addresses, get_pack_number,
+};
 use crate::change::{Effect, Group};
 use crate::config::Notice;
 use crate::error::Result;
@@ -66,7 +68,7 @@ impl Store {
 }
 
 /// Returns the pack's number, unless it was known.
-fn insert_pack(connection: &Connection, stored: &StoredPack) -> Result<Option<u32>> {
+pub fn insert_pack(connection: &Connection, stored: &StoredPack) -> Result<Option<u32>> {
     let sql = "INSERT OR IGNORE INTO packs (hash, index_hash, size_bytes, due_at) VALUES (?, ?, ?, 0)";
     let parameters = (stored.hash.as_bytes(), stored.index_hash.as_bytes(), stored.size_bytes.cast_signed());
     Ok((connection.execute(sql, parameters)? > 0).then(|| connection.last_insert_rowid() as u32))
@@ -93,16 +95,12 @@ pub fn recover_entries(group: &mut Group, number: u32, entries: &[PackEntry]) ->
 /// Returns the payloads that the index lacked, or had only in part.
 fn insert_entries<'a>(group: &mut Group, number: u32, entries: &'a [(Item, PackEntry)]) -> Result<Vec<&'a Item>> {
     let (connection, fleet) = (group.index.connection, group.volume.get_fleet());
-    let mut insert_copy = connection.prepare_cached("INSERT OR IGNORE INTO packed_copies VALUES (?, ?)")?;
-    let mut insert_spare = connection.prepare_cached("INSERT OR IGNORE INTO spare_copies VALUES (?, ?)")?;
     let (mut items, mut footprint_bytes) = (Vec::new(), 0);
     for (item, PackEntry { envelope, record_offset }) in entries {
         let address = get_pack_addresses(number).start + u64::from(*record_offset);
         match find_row(connection, item.alias)? {
             Some(row) if row.is_whole() => {
-                if !is_local_copy(&row, envelope) || insert_copy.execute([address.cast_signed(), row.arrival])? == 0 {
-                    insert_spare.execute((row.arrival, number))?;
-                }
+                insert_further_copy(connection, &row, envelope, address)?;
                 continue;
             }
             Some(partial) => {
@@ -119,6 +117,16 @@ fn insert_entries<'a>(group: &mut Group, number: u32, entries: &'a [(Item, PackE
     group.index.set_class(&items.iter().map(|item| item.alias).collect(), StorageClass::Custody)?;
     add_packed_totals(connection, items.len() as i64, footprint_bytes.cast_signed())?;
     Ok(items)
+}
+
+/// Notes that the payload of the whole `row` is also at the packed `address`, with `envelope`.
+pub fn insert_further_copy(connection: &Connection, row: &PayloadRow, envelope: &Envelope, address: u64) -> Result<()> {
+    let mut insert_copy = connection.prepare_cached("INSERT OR IGNORE INTO packed_copies VALUES (?, ?)")?;
+    if !is_local_copy(row, envelope) || insert_copy.execute([address.cast_signed(), row.arrival])? == 0 {
+        let mut insert_spare = connection.prepare_cached("INSERT OR IGNORE INTO spare_copies VALUES (?, ?)")?;
+        insert_spare.execute((row.arrival, get_pack_number(address)))?;
+    }
+    Ok(())
 }
 
 /// A payload that was fetched again may have an envelope of another length, and its row then cannot describe this record.

@@ -8,6 +8,7 @@ use crate::error::Result;
 use crate::index::damage::read_damaged_ranges;
 use crate::index::row::visit_rows;
 use crate::packs::FIRST_PACKED_ADDRESS;
+use crate::rebuild::read_unexamined_state;
 use crate::record::Records;
 
 pub struct Gaps {
@@ -57,12 +58,18 @@ pub fn read_tombstones(connection: &Connection, records: &Records) -> Result<Vec
     connection.prepare("SELECT * FROM tombstones ORDER BY address")?.query_and_then([], decode_row)?.collect()
 }
 
-/// Returns the gaps from `start_address` on, and below it those in tombstones and damaged ranges.
+/// Returns the gaps from `start_address` on, and below it those in tombstones, in damaged ranges, and that the
+/// builder of the index has left unexamined.
 pub fn find_gaps(connection: &Connection, records: &Records, start_address: u64) -> Result<Gaps> {
     let mut spans = read_tombstones(connection, records)?;
     spans.extend(read_damaged_ranges(connection)?.into_iter().map(|range| range.addresses));
     spans.push(start_address..FIRST_PACKED_ADDRESS);
-    let file_end = records.segments.find_end_address()?.next_multiple_of(records.alignment_bytes);
+    let mut file_end = records.segments.find_end_address()?.next_multiple_of(records.alignment_bytes);
+    if let Some(unexamined) = read_unexamined_state(connection)? {
+        spans.extend(unexamined.iter_gaps());
+        // A partial record may claim the addresses up to there.
+        file_end = file_end.max(unexamined.end_address);
+    }
     let (mut ranges, mut end_address) = (Vec::new(), file_end.max(start_address));
     for span in merge_ranges(spans) {
         let mut claimed_end = span.start;

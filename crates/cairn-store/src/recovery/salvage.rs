@@ -33,6 +33,7 @@ use crate::index::file::IndexFile;
 use crate::index::read::{read_alias_set, read_entries};
 use crate::index::row::find_row;
 use crate::index::write::IndexChange;
+use crate::rebuild::is_index_incomplete;
 use crate::record::Records;
 use crate::segments::SEGMENT_BYTES;
 
@@ -229,10 +230,12 @@ impl Salvage {
             result => result?,
         }
         let is_outdated = connection.as_ref().is_ok_and(|it| has_lost_commits(it, &directory.path, &mut skipped));
+        let is_incomplete =
+            connection.as_ref().is_ok_and(|it| skipped.skip_error(is_index_incomplete(it)) == Some(true));
         if let Some(error) = &skipped.transient_error {
             check_read_timeout(&directory.path, is_forced, error)?;
         }
-        salvage.is_complete = !is_outdated && !skipped.has_error;
+        salvage.is_complete = !is_outdated && !is_incomplete && !skipped.has_error;
         if is_outdated {
             tracing::error!("the latest control records are lost");
             directory.quarantine.mark_control_records_lost()?;
@@ -294,6 +297,10 @@ impl Salvage {
     fn decode_file(bytes: &[u8]) -> Option<Self> {
         let (hash, body) = bytes.split_first_chunk::<32>()?;
         Self::decode(body).ok().filter(|_| blake3::hash(body) == *hash)
+    }
+
+    pub fn has_absent_ranges(&self) -> bool {
+        !self.absent_ranges.is_empty()
     }
 
     pub fn get_custody(&self) -> AliasSet {

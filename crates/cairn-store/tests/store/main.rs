@@ -2,6 +2,7 @@
 
 mod absent_files;
 mod area_scans;
+mod background_rebuild;
 mod crashes;
 mod damage;
 mod early_eviction;

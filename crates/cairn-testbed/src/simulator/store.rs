@@ -271,6 +271,7 @@ impl<'a> SimulatedStore<'a> {
         let is_live = |alias: &Alias| self.retired.is_live(alias.stream);
         RestoredState {
             lost: Vec::new(),
+            is_rebuilding: false,
             held: items().map(|item| item.alias).filter(is_live).collect(),
             custody: self.custody.iter().map(|index| self.get_item(index).alias).filter(is_live).collect(),
             retired_item_count: self.retired.count_items(),

@@ -97,7 +97,7 @@ pub async fn measure_archive(arguments: &Arguments, executable: &Path) -> Result
     Ok(())
 }
 
-fn load_keyrings(bundle_directory: &Path, scenario: &Scenario) -> Result<Vec<Arc<Keyring>>> {
+pub fn load_keyrings(bundle_directory: &Path, scenario: &Scenario) -> Result<Vec<Arc<Keyring>>> {
     scenario
         .nodes
         .par_iter()

@@ -8,6 +8,7 @@ mod history;
 mod prefill;
 mod puts;
 mod queries;
+mod rebuild;
 mod restarts;
 mod stations;
 mod support;
@@ -39,6 +40,8 @@ enum Command {
     Restarts(restarts::Arguments),
     /// Memory, restart, ingest and queries of a station whose payloads are all in packs
     Archive(archive::Arguments),
+    /// How soon a station whose index is lost or damaged saves new data, and is whole again
+    Rebuild(rebuild::Arguments),
     /// The repair of a station whose every payload is corrupt
     Corruption(corruption::Arguments),
     /// The time and bytes until a robot has a valley's history, and its queries there
@@ -59,6 +62,7 @@ async fn main() -> anyhow::Result<()> {
         Command::Stations(arguments) => stations::measure_stations(&arguments, &executable).await,
         Command::Restarts(arguments) => restarts::measure_restarts(&arguments, &executable).await,
         Command::Archive(arguments) => archive::measure_archive(&arguments, &executable).await,
+        Command::Rebuild(arguments) => rebuild::measure_rebuild(&arguments, &executable).await,
         Command::Corruption(arguments) => corruption::measure_repair(&arguments, &executable).await,
         Command::History(arguments) => history::measure_history(&arguments, &executable).await,
         Command::Puts(arguments) => puts::measure_puts(&arguments, &executable).await,

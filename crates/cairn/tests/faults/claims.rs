@@ -23,14 +23,14 @@ fn is_complete_through(answer: &Answer, time: jiff::Timestamp, ids: &[String]) -
 }
 
 /// Waits until the check of `node` passes with a claim from after this call.
-async fn wait_for_new_claim(fleet: &Fleet, node: Node<'_>, ids: &[String]) -> Answer {
+pub async fn wait_for_new_claim(fleet: &Fleet, node: Node<'_>, ids: &[String]) -> Answer {
     let (start_at, description) = (fleet.get_time(), format!("{} has a new claim", node.get_name()));
     wait_until(&description, async || is_complete_through(&query_area(node).await, start_at, ids)).await;
     query_area(node).await
 }
 
 /// Asserts that `robot` gets no claim through `time` in its next three passes.
-async fn assert_no_claim(robot: Node<'_>, time: jiff::Timestamp) {
+pub async fn assert_no_claim(robot: Node<'_>, time: jiff::Timestamp) {
     for _ in 0..3 {
         robot.wait_for_pass().await;
         let coverage = &query_area(robot).await.coverage[KIND];
@@ -39,7 +39,7 @@ async fn assert_no_claim(robot: Node<'_>, time: jiff::Timestamp) {
 }
 
 /// A scout is docked at the first station, and the rover's satellite meets only the last.
-fn build_separated_robots(station_count: usize) -> Scenario {
+pub fn build_separated_robots(station_count: usize) -> Scenario {
     let mut scenario = build_scenario(2, 1, station_count);
     let last_index = scenario.nodes.len() - 1;
     let backbone = *scenario.contacts.iter().find(|contact| contact.node_a.index() == 3).unwrap();

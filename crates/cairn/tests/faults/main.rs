@@ -12,6 +12,7 @@ mod forgery;
 mod ground;
 mod headers;
 mod links;
+mod rebuilds;
 mod reports;
 mod robots;
 mod satellites;
