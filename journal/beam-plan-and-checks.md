@@ -25,7 +25,7 @@ A rate in kbit/s (8,200) passes the contacts' lower limit of 8,000, so a beam is
 ## The emulator
 
 A packet crosses the beam's queue, and then its link, which applies only loss, delay and the volume of the pass. A slow or half-duplex link adds its own queue. A packet for a
-failed link costs the beam, since the satellite cannot know. A packet to a group would cross the beam once, and then each member's link; that is not built.
+failed link costs the beam, since the satellite cannot know. A packet to a group [crosses the beam once](multicast-daemon.md#the-emulator), and then each robot's link.
 
 One pass of 80 s over robots that fill their uplinks, at real speed and size and 1% loss, without multicast, one run each on three cores of a busy machine:
 

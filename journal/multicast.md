@@ -1,6 +1,6 @@
 # Multicast on a beam
 
-The core and the simulator multicast. **The daemon does not yet:** it passes no group to `poll_beam`, so a running satellite serves every beam by unicast. The last section specifies what it must do.
+This entry has the core's decisions, and [another](multicast-daemon.md) the daemon's protocol.
 Figures are simulated as in [the scheduler's entry](beam-scheduler.md), on the workload `beam`.
 
 ## The design
@@ -56,24 +56,6 @@ I expected the code to win. But most transmissions have under ten receivers, the
   Scans lose it all (0.78 against 0.87). Not tried: planning again every minute. Arrivals are ranked as if granted payloads had been sent and waiting ones did not exist, which a thin beam makes wrong for minutes.
 - **`beam` granted** is 0.01 below the prototype, which just reached the aim of 0.70 at full size.
 - **The beam's order** is still reported broken on a few links of each run: 6 of 18,000 granted. The one that I traced is [a stalled transfer on a slow link](beam-scheduler.md#open).
-
-## What the daemon must do
-
-The simulator charges these sizes and delays, except for the reports of missing symbols on the uplink. It assumes that a robot has the key when the link opens, and models no altered or foreign datagram.
-
-1. **Key.** A satellite whose plan says `is_multicast` sends each linked robot the group's address, a key and its epoch, as a control message that 0.4.0 ignores. It changes the key when a manifest revokes a node, and when it has no link left.
-2. **Datagram.** 16 bytes of header (epoch, a datagram number that is the nonce, the low bits of `Turn::number`, the symbol's index), 1,440 bytes of symbol and a tag of 16. Symbols divide what a payload stream would carry: the frame, and then the range.
-   A receiver drops what fails the tag, repeats a number, or belongs to no transmission that it was told of. Any member can forge a tag, so the result is verified against the signed header as on any link; after a failure it asks for all symbols by unicast.
-3. **Membership.** The satellite sends 30 empty datagrams a second. A robot without a download budget reports the share of the numbers that it has heard, averaged over up to 16 s, when that changes by 0.02, and zero when it gets a budget.
-   `GroupBacklog::members` has those with a share above zero. A robot that hears nothing, or runs 0.4.0, never reports.
-4. **Start.** For consecutive `BeamTransfer`s of one turn, the satellite reads the payload once, and tells each receiver the number, alias, range and length on its connection (77 bytes). Datagrams may precede that, so a robot buffers about a second of them.
-   A failed read is one `TransferFailed` per receiver.
-5. **Pacing.** The group is one more `BeamRequest`, without a capacity of its own, whose transmissions go by turn. Their unsent bytes and lowest turn go into `GroupBacklog`.
-6. **Repair.** 50 ms after the last symbol was due, a receiver reports the ranges of symbols that it lacks. The satellite sends that on the link's payload stream, with the transmission's turn, counted in `LinkBacklog`. Only with `use_coded_repair` do up to two rounds of
-   `count_repair_symbols` further symbols go to the group first. A silent receiver delays nobody, and a closed link drops its part.
-7. **End.** The robot stores the whole range and reports `Stored` with the satellite as sender, honouring `DiscardTransfers`. It keeps nothing of an incomplete one. The event log marks each departure as a multicast, and each arrival with its number.
-
-The link emulator must also carry a packet to a group.
 
 ## Bytes after the last contact
 

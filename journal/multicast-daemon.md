@@ -1,0 +1,67 @@
+# Multicast in the daemon
+
+## Problem
+
+[The core](multicast.md) joins equal deliveries, and the simulator showed what that gains, but a running satellite sent every copy. The daemon needed a group whose datagrams anybody can lose, repeat,
+alter or forge, on networks that may drop all of them, with bounded memory and no setting on a robot. `cairn-node/src/link/multicast/mod.rs` has the protocol. Figures are of real processes unless stated.
+
+## What changed from the first specification
+
+That had each receiver told of a transmission before its symbols, and report its losses "50 ms after the last symbol was due". The options below were judged by reasoning, and only the chosen ones were built.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| When does a robot know that a transmission is over? | A timer from its start | Rejected: better turns stall a transmission for seconds, so no symbol has a due time. |
+| | A message at the start and one at the end | Rejected: twice 93 bytes per receiver, which for a note of 2 KB to 100 robots is nine times the note. |
+| | **One notice, after the last symbol** | Every subscriber buffers the latest 8,192 symbols, whoever they are for. A robot has no state for a transmission until it is over, so one that fails or is abandoned needs no message. |
+| What names a symbol? | Epoch, datagram number, transmission and index: 16 bytes | Needed only if transmissions interleave. |
+| | **One number: 8 bytes** | A transmission is a range of numbers, and is not interrupted. So a long range goes in parts of about a second of the beam. An old key just fails its tag. |
+| How is a forged symbol found? | By the store's chunk hashes | Rejected: a member could replace the whole content by another signed payload, or change its class. |
+| | **A hash of 16 bytes in the notice,** and then the store's checks | It replaces the alias and range there. After a mismatch the robot leaves the group for the rest of the link, so a forger costs each robot one transmission. |
+| Who gets the key? | Every linked robot | Rejected: joining a group pulls all of it across a metered link. |
+| | **Those that subscribe** | A robot with a budget, or of 0.4.0, is sent nothing, and without a subscriber there are no probes. It costs half a round trip. |
+| What does the satellite keep for repairs? | The content until all receivers have answered | Rejected: a silent robot holds memory, and 100 robots answer each transmission. |
+| | **The last 6 MB, and else the disk** | Only a robot that lacks symbols answers. A queued repair holds a list of ranges, not bytes. |
+| How large is a symbol? | 1,440 bytes | Rejected: it exceeds an MTU of 1,500 under IPv6, and a path of 1,280 would pass the probes and no symbol. |
+| | **What QUIC has found for the smallest path** | 1,448 bytes under IPv4. Lost symbols also count in a robot's share. |
+| How many probes? | 30 a second | They would be 23% of a beam of 64 kbit/s, so they take at most 2%. |
+
+The simulator charges these sizes. It still interrupts a transmission at any packet, sends the notice first, and does not charge the uplink for requests.
+
+A receiver that has left the group by the time of its part gets an ordinary transfer, and so do all if their shares add up to at most 1. So a network that drops multicast costs the probes, 0.2% of 8.2 Mbit/s.
+If it starts to drop in mid-pass, it costs one more copy of what is sent in the next 4 s.
+
+The daemon has no erasure code, because [coded repair did not raise simulated recall](multicast.md#repair).
+
+## Addresses
+
+| Option | Outcome |
+| --- | --- |
+| A group and an interface in every `node.toml` | Rejected: 400 files to keep equal. |
+| Source-specific multicast | Needs no allocation, but needs IGMPv3 on every switch, and fails behind the satellite's NAT. Not built. |
+| **A group per satellite, named in the invitation, on the interface of the route to the peer** | A connected UDP socket tells that route without sending. A satellite with links on several interfaces uses that of most subscribers. |
+
+A link on a loopback address has no group, so a fleet on one machine sends no multicast to its network.
+
+## The emulator
+
+A satellite's datagram to its own public address crosses the beam once, and then each robot's link. It goes to a second socket of the robot: on the QUIC socket, a node without the key would answer with stateless resets.
+The emulator cannot see who has granted a transmission, so the links' `wire_bytes` take that from the satellite's event log. The beam's usage is still counted by the emulator alone.
+
+## Measurements
+
+One pass over robots that fill their uplinks, at real speed and size and 1% loss, one run each on a machine with a load of 50 on 32 cores:
+
+| | Payload per byte of the beam: simulated; real | Beam used | Latest first payload, s |
+| --- | --- | --- | --- |
+| 12 robots, 3 Mbit/s, 20 s | 5.64; 5.37 | 0.96; 0.98 | 0.8; 0.5 |
+| 100 robots, 8.2 Mbit/s, 80 s | 19.8; 20.1 | 1.00; 0.96 | 0.9; 2.6 |
+| The same [by unicast](beam-plan-and-checks.md#the-emulator) | 0.778; 0.789 | 1.00; 0.99 | 1.0; 2.7 |
+
+These robots all enter the few valleys of the demo, so they share far more than a fleet does.
+
+Between network namespaces on a bridge, IPv4 and IPv6 multicast and IPv4 broadcast each served four robots with one copy, beside a robot that heard nothing and one with a budget or of 0.4.0.
+A stranger answered every datagram with a repeat, a renumbered copy and random bytes, which caused no repair.
+
+**A wrong guess.** The first link tests expected one new payload on an idle beam to be multicast. The core ranks jointly only after a poll has found grants, so the first robots to grant got it by unicast:
+eight robots took 3.5 to 4.5 copies of three payloads.
