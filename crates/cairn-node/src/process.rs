@@ -29,6 +29,9 @@ const API_BLOCKING_THREAD_COUNT: usize = 8;
 /// A robot returns a larger allocation to the system as soon as it is freed. After repeated large queries that saves
 /// 10 MB, and it costs them a tenth of their time: see journal/query-stages.md.
 const ROBOT_KEPT_ALLOCATION_KIB: std::ffi::c_long = 512;
+/// How long a satellite's freed pages stay. With the default of a second they are a quarter of a crowded pass, and with none,
+/// a fast link spends a third of its time on faulting them in again: see journal/packet-loop.md.
+const SATELLITE_PURGE_DELAY_MS: std::ffi::c_long = 10;
 /// How long requests in progress may delay a stop.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the queued log lines may delay an exit.
@@ -59,8 +62,7 @@ pub fn run_process(bundle_directory: &Path, exits_on_stdin_close: bool) -> Resul
         Some(Role::Robot) => {
             mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, ROBOT_KEPT_ALLOCATION_KIB)
         }
-        // Freed pages would otherwise stay for a second, and be a quarter of a crowded pass: see journal/packet-loop.md.
-        Some(Role::Satellite) => mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0),
+        Some(Role::Satellite) => mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, SATELLITE_PURGE_DELAY_MS),
         _ => {}
     }
     let log = LogQueue::start_writer(io::stderr())?;

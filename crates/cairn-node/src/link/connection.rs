@@ -222,7 +222,8 @@ impl Connection {
     pub fn restart_window(&self, profile: LinkProfile) {
         let ConnectionState { quic, window, .. } = &mut *self.shared().lock();
         *window = ReceiveWindow::new(profile);
-        window.widen_window(quic, profile.receive_rate);
+        window.widen_window(quic, 0.0);
+        self.shared().waker.wake();
     }
 
     /// See [`ConnectionState::get_peak_receive_rate`].
@@ -259,10 +260,14 @@ impl Connection {
         .await
     }
 
-    /// Returns the next `byte_count` bytes of `stream`. Cancelling it loses none.
-    pub async fn read_bytes(&self, stream: Stream, byte_count: usize) -> io::Result<Vec<u8>> {
+    /// Returns the next `byte_count` bytes of `stream` without copying them. Cancelling it loses none.
+    pub async fn read_pieces(&self, stream: Stream, byte_count: usize) -> io::Result<Vec<Bytes>> {
         self.wait_for_bytes(stream, byte_count).await?;
         Ok(self.shared().lock().inputs[stream as usize].finish_read())
+    }
+
+    pub async fn read_bytes(&self, stream: Stream, byte_count: usize) -> io::Result<Vec<u8>> {
+        Ok(self.read_pieces(stream, byte_count).await?.concat())
     }
 
     pub async fn read_array<const N: usize>(&self, stream: Stream) -> io::Result<[u8; N]> {

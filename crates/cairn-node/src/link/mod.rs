@@ -14,6 +14,7 @@ mod dial_log;
 mod directory;
 mod discovery;
 mod endpoint;
+mod inbox;
 mod manager;
 mod manifest_request;
 mod multicast;

@@ -27,13 +27,18 @@ use super::beacon::{Beacon, ReceivedBeacon};
 use super::beam::BeamShaper;
 use super::burst_writer::BurstWriter;
 use super::connection::{Connection, WakeQueue};
+use super::inbox::Inboxes;
 use super::multicast::GroupSender;
 use super::profile::{LinkProfile, TIMER_RESOLUTION};
 use super::socket::{LinkSocket, MAX_MESSAGE_BYTES, bind_wildcard};
 use super::tick::{Load, Tick};
 
 /// Bounds the reads of one round, so that a flood of datagrams cannot stop the sending.
-const MAX_BATCH_COUNT: usize = 64;
+const MAX_BATCH_COUNT: usize = 128;
+/// Without a tick, a round reads little more than this, in batches of fewer messages. A fast link's reader then runs often
+/// enough to keep the disk busy, and a backlog stays in the socket's buffer, where it slows the sender.
+const MAX_UNTICKED_ROUND_BYTES: usize = 256 << 10;
+const UNTICKED_BATCH_SIZE: usize = 8;
 /// The loop runs at least this often.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(60);
 
@@ -67,6 +72,7 @@ impl Sockets {
 pub struct PacketLoop {
     endpoint: Endpoint,
     sockets: Sockets,
+    inboxes: Inboxes,
     beacons: mpsc::Sender<ReceivedBeacon>,
     /// By [`ConnectionHandle`].
     slots: Vec<Option<Slot>>,
@@ -103,6 +109,7 @@ impl PacketLoop {
         Ok(Self {
             endpoint: Endpoint::new(Arc::new(config), Some(Arc::new(server_config)), allows_mtu_discovery, None),
             sockets: families,
+            inboxes: Inboxes::default(),
             beacons,
             slots: Vec::new(),
             first_index: 0,
@@ -300,12 +307,23 @@ impl PacketLoop {
     /// Queues the datagrams in their slots. Returns whether a socket may have more.
     fn receive_datagrams(&mut self) -> bool {
         let (mut responses, mut buffer, mut has_more) = (Vec::new(), Vec::new(), false);
+        let (max_bytes, batch_size) = match self.tick.period {
+            Duration::ZERO => (MAX_UNTICKED_ROUND_BYTES, UNTICKED_BATCH_SIZE),
+            _ => (usize::MAX, quinn_udp::BATCH_SIZE),
+        };
+        let messages = &mut self.receive_buffer[..batch_size * MAX_MESSAGE_BYTES];
         for socket in self.sockets.iter_mut() {
+            let mut received_bytes = 0;
             has_more |= (0..MAX_BATCH_COUNT).all(|_| {
+                if received_bytes >= max_bytes {
+                    return true;
+                }
                 // An earlier time could precede a datagram's arrival, and understate a round trip.
                 let mut received_at = None;
-                socket.receive_batch(&mut self.receive_buffer, |meta, datagram| {
+                socket.receive_batch(messages, |meta, datagram| {
                     let now = *received_at.get_or_insert_with(Instant::now);
+                    received_bytes += datagram.len();
+                    let datagram = self.inboxes.copy_datagram(meta.addr, datagram);
                     let ecn = meta.ecn.and_then(|ecn| EcnCodepoint::from_bits(ecn as u8));
                     match self.endpoint.handle(now, meta.addr, meta.dst_ip, ecn, datagram, &mut buffer) {
                         Some(DatagramEvent::ConnectionEvent(handle, event)) => {
@@ -332,6 +350,7 @@ impl PacketLoop {
             tick_period: self.tick.period,
             endpoint: &mut self.endpoint,
             sockets: &mut self.sockets,
+            inboxes: &mut self.inboxes,
             ack_interval: self.beam.as_ref().map_or(Duration::ZERO, |it| it.compute_ack_interval(self.beam_link_count)),
             beam: self.beam.as_mut(),
             buffer: &mut self.send_buffer,

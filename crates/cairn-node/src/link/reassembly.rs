@@ -2,21 +2,26 @@
 //!
 //! quinn closes a connection when a stream has over 1,024 gaps, which a fast, lossy link with a long round trip reaches
 //! within a second. So chunks are taken from quinn as they arrive, and wait here for the gaps before them.
+//!
+//! A chunk is a view of its datagram, which shares a [`super::inbox`] buffer with others. A read returns such views, so the
+//! packet loop copies no payload.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use quinn_proto::{Connection, ReadError, StreamId, VarInt};
 
 use super::profile::LinkProfile;
 
 /// Bounds the bytes that wait behind a gap. It is 14 s of a 150 Mbit/s link.
 const MAX_WAITING_BYTES: usize = 256 << 20;
-/// What the smallest chunk counts against that bound, because each keeps its datagram allocated.
+/// A smaller chunk counts as this much against that bound. It is copied, so that it keeps no buffer allocated.
 const MIN_CHUNK_COST_BYTES: usize = 1024;
+/// Beyond this, waiting chunks are copied too. A peer could pad its packets so that each keeps a whole buffer allocated.
+const MAX_SHARED_WAITING_BYTES: usize = 256 << 10;
 const MIN_MEASUREMENT_PERIOD: Duration = Duration::from_millis(100);
 
 /// Puts chunks that do not overlap in order.
@@ -33,6 +38,8 @@ struct Reassembler {
 
 impl Reassembler {
     fn insert_chunk(&mut self, offset: u64, bytes: Bytes) -> io::Result<()> {
+        let is_copied = bytes.len() < MIN_CHUNK_COST_BYTES || self.waiting_bytes > MAX_SHARED_WAITING_BYTES;
+        let bytes = if is_copied { Bytes::copy_from_slice(&bytes) } else { bytes };
         if offset != self.gap_offset {
             self.waiting_bytes += bytes.len().max(MIN_CHUNK_COST_BYTES);
             self.waiting.insert(offset, bytes);
@@ -56,17 +63,17 @@ impl Reassembler {
         self.ready.push_back(bytes);
     }
 
-    /// Moves ready bytes to `buffer`, until that has `length` bytes.
-    fn fill_buffer(&mut self, buffer: &mut Vec<u8>, length: usize) {
-        while buffer.len() < length
-            && let Some(chunk) = self.ready.front_mut()
-        {
-            let byte_count = chunk.len().min(length - buffer.len());
-            buffer.extend_from_slice(&chunk[..byte_count]);
-            chunk.advance(byte_count);
-            self.ready_bytes -= byte_count;
-            self.ready.pop_front_if(|chunk| chunk.is_empty());
+    /// Removes the first `length` bytes, which must be ready.
+    fn pop_bytes(&mut self, mut length: usize) -> Vec<Bytes> {
+        self.ready_bytes -= length;
+        let mut pieces = Vec::with_capacity(length.div_ceil(MIN_CHUNK_COST_BYTES));
+        while length > 0 {
+            let whole = self.ready.pop_front_if(|chunk| chunk.len() <= length);
+            let piece = whole.unwrap_or_else(|| self.ready[0].split_to(length));
+            length -= piece.len();
+            pieces.push(piece);
         }
+        pieces
     }
 }
 
@@ -108,9 +115,12 @@ impl ReceiveWindow {
         }
     }
 
+    /// A receiver that is slower than its link keeps the whole window in memory. So the published rate counts only with the
+    /// least round trip, which no queue inflates.
     pub fn widen_window(&mut self, quic: &mut Connection, rate: f64) {
         self.period = quic.rtt().max(MIN_MEASUREMENT_PERIOD);
-        let window_bytes = self.profile.compute_receive_window_bytes(rate.max(self.profile.receive_rate), quic.rtt());
+        let published_bytes = self.profile.compute_receive_window_bytes(self.profile.receive_rate, quic.min_rtt());
+        let window_bytes = self.profile.compute_receive_window_bytes(rate, quic.rtt()).max(published_bytes);
         if window_bytes > self.window_bytes {
             self.window_bytes = window_bytes;
             quic.set_receive_window(VarInt::from_u32(window_bytes as u32));
@@ -122,8 +132,7 @@ impl ReceiveWindow {
 pub struct InputStream {
     id: StreamId,
     reassembler: Reassembler,
-    /// The read ends when this has `read_length` bytes. Each packet is copied here as it arrives, and then freed.
-    buffer: Vec<u8>,
+    /// The read ends when this many bytes are ready.
     read_length: usize,
     reader: Option<Waker>,
     /// How the stream ended. It is reported after the bytes that precede it.
@@ -132,19 +141,16 @@ pub struct InputStream {
 
 impl InputStream {
     pub fn new(id: StreamId) -> Self {
-        Self { id, reassembler: Reassembler::default(), buffer: Vec::new(), read_length: 0, reader: None, end: None }
+        Self { id, reassembler: Reassembler::default(), read_length: 0, reader: None, end: None }
     }
 
-    /// `length` must be at least that of an unfinished read.
     pub fn start_read(&mut self, length: usize) {
-        self.buffer.reserve_exact(length - self.buffer.len());
         self.read_length = length;
     }
 
     /// Takes the chunks that the read needs. While there are gaps it takes up to a window, so that they do not pile up in
     /// quinn. Returns whether QUIC has a new window to announce.
     pub fn take_chunks(&mut self, quic: &mut Connection, window: &mut ReceiveWindow, now: Instant) -> bool {
-        self.reassembler.fill_buffer(&mut self.buffer, self.read_length);
         if !self.needs_chunk(window) {
             return false;
         }
@@ -166,7 +172,6 @@ impl InputStream {
                 Ok(None) => Some(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer has ended a stream")),
                 Err(error) => Some(io::Error::other(error)),
             };
-            self.reassembler.fill_buffer(&mut self.buffer, self.read_length);
         }
         let has_new_window = chunks.finalize().should_transmit();
         window.record_bytes(quic, taken_bytes, now);
@@ -175,17 +180,17 @@ impl InputStream {
 
     fn needs_chunk(&self, window: &ReceiveWindow) -> bool {
         let Reassembler { ready_bytes, waiting, .. } = &self.reassembler;
-        let drains_gaps = !waiting.is_empty() && *ready_bytes < window.window_bytes as usize;
-        self.end.is_none() && (self.buffer.len() < self.read_length || drains_gaps)
+        let drains_gaps = !waiting.is_empty() && *ready_bytes < self.read_length + window.window_bytes as usize;
+        self.end.is_none() && (*ready_bytes < self.read_length || drains_gaps)
     }
 
     pub fn is_read_finished(&self) -> bool {
-        self.buffer.len() == self.read_length || self.end.is_some()
+        self.reassembler.ready_bytes >= self.read_length || self.end.is_some()
     }
 
     /// If the read is unfinished, [`Self::wake_reader`] wakes `context`.
     pub fn poll_read(&mut self, context: &Context<'_>) -> Poll<io::Result<()>> {
-        if self.buffer.len() == self.read_length {
+        if self.reassembler.ready_bytes >= self.read_length {
             Poll::Ready(Ok(()))
         } else if let Some(error) = &self.end {
             Poll::Ready(Err(io::Error::new(error.kind(), error.to_string())))
@@ -199,9 +204,8 @@ impl InputStream {
         self.reader.take().into_iter().for_each(Waker::wake);
     }
 
-    pub fn finish_read(&mut self) -> Vec<u8> {
-        self.read_length = 0;
-        std::mem::take(&mut self.buffer)
+    pub fn finish_read(&mut self) -> Vec<Bytes> {
+        self.reassembler.pop_bytes(std::mem::take(&mut self.read_length))
     }
 }
 
@@ -221,10 +225,23 @@ mod tests {
         let mut buffer = Vec::new();
         for offset in offsets {
             reassembler.insert_chunk(offset as u64, expected.slice(offset..offset + 10)).unwrap();
-            reassembler.fill_buffer(&mut buffer, expected.len());
+            buffer.extend(reassembler.pop_bytes(reassembler.ready_bytes / 2).concat());
         }
+        buffer.extend(reassembler.pop_bytes(reassembler.ready_bytes).concat());
         assert_eq!(buffer, expected);
         assert_eq!([reassembler.ready_bytes, reassembler.waiting_bytes], [0, 0]);
+    }
+
+    #[test]
+    fn padded_packets_keep_few_buffers_allocated() {
+        for (chunk_bytes, first_offset, expected_count) in [(1, 0, 0), (1024, 1, 257)] {
+            let (mut reassembler, buffers) = (Reassembler::default(), [(); 500].map(|()| Bytes::from(vec![0; 4096])));
+            for (index, buffer) in buffers.iter().enumerate() {
+                let offset = first_offset + (index * chunk_bytes) as u64;
+                reassembler.insert_chunk(offset, buffer.slice(..chunk_bytes)).unwrap();
+            }
+            assert_eq!(buffers.iter().filter(|buffer| !buffer.is_unique()).count(), expected_count);
+        }
     }
 
     #[test]

@@ -14,6 +14,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use cairn_core::driver::Event;
+use cairn_model::Timestamp;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::frame::{FRAME_PREFIX_BYTES, Frame};
 use cairn_model::item::CHUNK_BYTES;
@@ -25,6 +26,7 @@ use super::connection::{Connection, Stream};
 use super::multicast::{GroupInput, REPAIR_FORMAT, ReceivedRange, is_group_message, read_repair};
 use super::outbox::{FRAGMENT_FLAG, LAST_FRAGMENT_FLAG};
 use super::profile::scale_duration;
+use super::store_queue::MAX_BATCHED_RATE;
 use super::{CHUNK_FOLLOWS, Link, TRANSFER_ABORTED};
 use crate::driver::{Deferral, Driver};
 use crate::emulation::get_real_time_us;
@@ -44,6 +46,9 @@ const PREVIOUS_RECEPTION_TIMEOUT: Duration = Duration::from_secs(2);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A busy store commits incoming transfers this often. The sender's margin at the end of a pass covers the delay.
 const COMMIT_INTERVAL_MS: u64 = 50;
+/// Those of slow links wait longer, except in the last [`PASS_END_MS`] of a contact, or after it.
+const LONG_COMMIT_INTERVAL_MS: u64 = 200;
+const PASS_END_MS: i64 = 2000;
 /// The finished transfers of all links that may wait for the store's thread or the driver. A group of this size commits
 /// within a second, so the limit slows no link that the disk could have followed.
 pub const MAX_QUEUED_WRITE_COUNT: usize = 2048;
@@ -157,7 +162,7 @@ pub async fn store_ranges(link: &Link, handle: &NodeHandle, mut ranges: mpsc::Un
         } else if writes.is_stalled() {
             reception.writer = Some(Err(create_stall_error()));
         } else {
-            reception.block.push(payload);
+            reception.block.push(vec![payload.into()]);
         }
         let permit = writes.reserve_queue_entry(&link.write_queue).await;
         if writes.run_operation(link, handle, || reception.finish(permit)).await.is_err() {
@@ -224,8 +229,8 @@ struct Reception {
     frame: Frame,
     /// `None` before the first block.
     writer: Option<Result<ReceptionWriter, StoreError>>,
-    /// The chunks that have been read and not written.
-    block: Vec<Vec<u8>>,
+    /// The chunks that have been read and not written, each in the pieces in which it arrived.
+    block: Vec<Vec<Bytes>>,
     received_bytes: usize,
     first_byte_real_us: i64,
     last_byte_real_us: i64,
@@ -233,12 +238,15 @@ struct Reception {
     transmission: Option<u64>,
     /// See [`Link::receptions`].
     subscription: watch::Receiver<()>,
+    /// Until this time, the commit may wait for [`LONG_COMMIT_INTERVAL_MS`].
+    long_interval_end: Option<Timestamp>,
 }
 
 impl Reception {
     fn new(handle: NodeHandle, link: &Link, frame: Frame) -> Self {
         let first_byte_real_us = get_real_time_us();
         let (peer, subscription, last_byte_real_us) = (link.peer, link.receptions.subscribe(), first_byte_real_us);
+        let is_slow = link.connection.get_peak_receive_rate() <= MAX_BATCHED_RATE;
         Self {
             handle,
             peer,
@@ -250,6 +258,7 @@ impl Reception {
             last_byte_real_us,
             transmission: None,
             subscription,
+            long_interval_end: link.contact.filter(|_| is_slow).map(|contact| contact.end_at - PASS_END_MS),
         }
     }
 
@@ -287,7 +296,7 @@ impl Reception {
                 }
             }
             let chunk_bytes = (range_bytes - self.received_bytes).min(CHUNK_BYTES as usize);
-            self.block.push(connection.read_bytes(Stream::Payload, chunk_bytes).await?);
+            self.block.push(connection.read_pieces(Stream::Payload, chunk_bytes).await?);
             self.received_bytes += chunk_bytes;
             self.last_byte_real_us = get_real_time_us();
         }
@@ -299,13 +308,12 @@ impl Reception {
         let writer = self.writer.take().ok_or_else(|| (self.handle.clone(), self.frame.clone()));
         let block = std::mem::take(&mut self.block);
         move || {
-            let mut writer = writer.unwrap_or_else(|(handle, frame)| {
-                let mut writer = handle.begin_reception(frame)?;
-                writer.set_commit_interval(scale_duration(handle.reporter.clock.speed(), COMMIT_INTERVAL_MS, 0));
-                Ok(writer)
-            })?;
+            let mut writer = writer.unwrap_or_else(|(handle, frame)| handle.begin_reception(frame))?;
             // After an error the writer ignores further bytes, and `finish` reports it.
-            let _ = block.iter().try_for_each(|chunk| writer.write_bytes(chunk));
+            let _ = block.into_iter().try_for_each(|pieces| match &pieces[..] {
+                [whole] => writer.write_bytes(whole),
+                _ => writer.write_bytes(&pieces.concat()),
+            });
             Ok(writer)
         }
     }
@@ -316,7 +324,11 @@ impl Reception {
         if permit.is_none() {
             self.writer = Some(Err(create_stall_error()));
         }
-        let (writer, alias) = (self.prepare_write()(), self.frame.envelope.alias());
+        let (mut writer, alias) = (self.prepare_write()(), self.frame.envelope.alias());
+        let may_wait = self.long_interval_end.is_some_and(|end_at| self.handle.now() < end_at);
+        let interval_ms = if may_wait { LONG_COMMIT_INTERVAL_MS } else { COMMIT_INTERVAL_MS };
+        let interval = scale_duration(self.handle.reporter.clock.speed(), interval_ms, 0);
+        writer.iter_mut().for_each(|writer| writer.set_commit_interval(interval));
         let Self {
             handle: NodeHandle { reporter, .. },
             peer,

@@ -9,11 +9,12 @@ use cairn_core::driver::Transfer;
 use cairn_store::{PayloadReader, Store, StoreError};
 
 use super::profile::LinkProfile;
+use super::store_queue::MAX_BATCHED_RATE;
 use super::{BeamJob, CHUNK_FOLLOWS, Link, TRANSFER_ABORTED};
 use crate::handle::NodeHandle;
 
 const MAX_READ_AHEAD_BYTES: usize = 2 << 20;
-/// The next block is read once the queue is down to this share of the read-ahead.
+/// A slow link reads its next block once the queue is down to this share of the read-ahead, which saves memory.
 const READ_THRESHOLD_SHARE: f64 = 0.5;
 
 /// Returns the payload bytes to keep queued: enough to cover a poll of the state machine and a disk read, and no more,
@@ -57,7 +58,8 @@ async fn read_transfer(link: &Arc<Link>, handle: &NodeHandle, transfer: Transfer
     let mut remainder = Some(TransferReader::new(transfer));
     while let Some(reader) = remainder {
         // Until it is read, a polled transfer takes no memory.
-        link.outbox.wait_for_space(READ_THRESHOLD_SHARE).await;
+        let is_slow = link.outbox.get_link_rate() <= MAX_BATCHED_RATE;
+        link.outbox.wait_for_space(if is_slow { READ_THRESHOLD_SHARE } else { 1.0 }).await;
         let read_link = link.clone();
         let read_block = move |store: &Store| reader.queue_block(store, &read_link);
         remainder = match link.store_queue.run_operation(handle, link.outbox.get_link_rate(), read_block).await? {

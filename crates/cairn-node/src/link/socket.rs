@@ -6,7 +6,6 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use bytes::BytesMut;
 use parking_lot::Mutex;
 use quinn_proto::{
     ConnectionId, DEFAULT_SUPPORTED_VERSIONS, FixedLengthConnectionIdParser, PartialDecode, ProtectedHeader,
@@ -127,10 +126,9 @@ impl LinkSocket {
     }
 
     /// Passes each QUIC datagram of one system call to `handle_datagram`. Returns whether more may wait. `buffer` has
-    /// [`MAX_MESSAGE_BYTES`] for each message of a batch.
-    pub fn receive_batch(&self, buffer: &mut [u8], mut handle_datagram: impl FnMut(&RecvMeta, BytesMut)) -> bool {
-        let mut slices = buffer.chunks_mut(MAX_MESSAGE_BYTES).map(IoSliceMut::new);
-        let mut messages: [_; BATCH_SIZE] = std::array::from_fn(|_| slices.next().expect("BATCH_SIZE messages"));
+    /// [`MAX_MESSAGE_BYTES`] for each message of a batch, and up to [`BATCH_SIZE`] messages.
+    pub fn receive_batch(&self, buffer: &mut [u8], mut handle_datagram: impl FnMut(&RecvMeta, &[u8])) -> bool {
+        let mut messages = Vec::from_iter(buffer.chunks_mut(MAX_MESSAGE_BYTES).map(IoSliceMut::new));
         let mut metadata = [RecvMeta::default(); BATCH_SIZE];
         let message_count = match self.state.recv((&self.socket).into(), &mut messages, &mut metadata) {
             Ok(message_count) => message_count,
@@ -151,10 +149,10 @@ impl LinkSocket {
                 if let Some((destination_id, _)) = decode_connection_ids(datagram) {
                     self.dials.lock().record_reception(destination_id, datagram.len(), Instant::now());
                 }
-                handle_datagram(meta, datagram.into());
+                handle_datagram(meta, datagram);
             }
         }
-        message_count == BATCH_SIZE
+        message_count == messages.len()
     }
 
     /// Returns whether the kernel's buffer is full, so that the caller must not send.

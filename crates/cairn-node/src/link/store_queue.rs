@@ -17,7 +17,7 @@ use crate::handle::{NodeError, NodeHandle};
 
 const MAX_WAIT: Duration = Duration::from_millis(8);
 /// A link with more bytes per real second has operations that are too large, or too many, to wait for others.
-const MAX_BATCHED_RATE: f64 = 1.25e6;
+pub const MAX_BATCHED_RATE: f64 = 1.25e6;
 
 /// Passes the result of an operation to its task.
 type Completion = Box<dyn FnOnce() + Send>;

@@ -16,6 +16,8 @@ const MAX_TICK: Duration = Duration::from_millis(20);
 const MAX_TICK_PACKET_COUNT: f64 = 24.0;
 /// Half of what a peer lets pass without an ACK.
 const MAX_DELAYED_PACKET_COUNT: f64 = 8.0;
+/// With the tick in which they arrive, these cover the time between two bursts.
+const HELD_TICK_COUNT: u32 = 2;
 /// What one tick's datagrams may take of the socket's buffer. The kernel counts each at about twice its size.
 const MAX_BUFFER_SHARE: f64 = 0.2;
 
@@ -58,12 +60,14 @@ impl Tick {
     }
 
     /// Returns how long the incoming packets of a link with `rate` may wait for further ones, so that a short tick does
-    /// not multiply the visits to slow links.
-    pub fn get_input_delay(&self, rate: f64) -> Duration {
-        if self.shortening < self.period {
-            return Duration::ZERO;
-        }
-        limit_duration(self.shortening, MAX_DELAYED_PACKET_COUNT * PACKET_BYTES, rate)
+    /// not multiply the visits to slow links. A link that `is_holding` could not answer them yet, so they wait longer.
+    pub fn get_input_delay(&self, rate: f64, is_holding: bool) -> Duration {
+        let delay = match is_holding {
+            true => HELD_TICK_COUNT * (self.period + self.shortening) + self.shortening - self.period / 2,
+            false if self.shortening < self.period => return Duration::ZERO,
+            false => self.shortening,
+        };
+        limit_duration(delay, MAX_DELAYED_PACKET_COUNT * PACKET_BYTES, rate)
     }
 }
 
@@ -79,20 +83,20 @@ mod tests {
     #[test]
     fn only_a_crowd_delays_packets_and_never_those_of_a_fast_link() {
         for (robot_count, feeder_rate, buffer_bytes, speed, expected_ms) in [
-            (6, 0.0, 8 << 20, 1.0, [0, 0]),
-            (180, 0.0, 8 << 20, 1.0, [20, 0]),
-            (180, 18e6, 8 << 20, 1.0, [2, 18]),
-            (180, 0.0, 425_984, 1.0, [2, 18]),
-            (180, 0.0, 8 << 20, 5.0, [4, 0]),
-            (180, 0.0, 8 << 20, 25.0, [0, 0]),
+            (6, 0.0, 8 << 20, 1.0, [0, 0, 0]),
+            (180, 0.0, 8 << 20, 1.0, [20, 0, 30]),
+            (180, 18e6, 8 << 20, 1.0, [2, 18, 48]),
+            (180, 0.0, 425_984, 1.0, [2, 18, 48]),
+            (180, 0.0, 8 << 20, 5.0, [4, 0, 6]),
+            (180, 0.0, 8 << 20, 25.0, [0, 0, 0]),
         ] {
             let mut load = Load::default();
             load.add_connection(feeder_rate, 0.0);
             (0..robot_count).for_each(|_| load.add_connection(250e3, 250e3));
             let tick = Tick::new(&load, buffer_bytes, speed);
-            let delays = [tick.period, tick.get_input_delay(250e3)];
+            let delays = [tick.period, tick.get_input_delay(250e3, false), tick.get_input_delay(250e3, true)];
             assert_eq!(delays.map(|delay| (delay.as_secs_f64() * 1e3).round() as u64), expected_ms);
-            assert!(tick.get_input_delay(18e6) < TIMER_RESOLUTION);
+            assert!(tick.get_input_delay(18e6, true) < TIMER_RESOLUTION);
         }
     }
 }

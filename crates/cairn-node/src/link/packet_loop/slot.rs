@@ -1,5 +1,6 @@
 //! What the packet loop keeps for one connection, and does in one visit to it.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,7 @@ use crate::link::ack_hold::AckHold;
 use crate::link::beam::BeamShaper;
 use crate::link::burst_writer::BurstWriter;
 use crate::link::connection::SharedConnection;
+use crate::link::inbox::Inboxes;
 use crate::link::profile::{LinkProfile, PACKET_BYTES};
 use crate::link::socket::MAX_MESSAGE_BYTES;
 use crate::link::tick::Tick;
@@ -25,6 +27,7 @@ pub struct Visit<'a> {
     pub now: Instant,
     pub endpoint: &'a mut Endpoint,
     pub sockets: &'a mut Sockets,
+    pub inboxes: &'a mut Inboxes,
     pub beam: Option<&'a mut BeamShaper>,
     pub tick_period: Duration,
     pub ack_interval: Duration,
@@ -38,6 +41,10 @@ pub struct Slot {
     pub due_at: Option<Instant>,
     /// The datagrams that have arrived since the last visit.
     events: Vec<ConnectionEvent>,
+    /// The address under which the link has an inbox.
+    source: Option<SocketAddr>,
+    /// Whether the link would not answer a datagram at once, because it waits for its next burst or holds its ACKs.
+    is_holding: bool,
     /// The higher of the two directions' bytes per real second.
     pub rate: f64,
     pub receive_rate: f64,
@@ -60,6 +67,8 @@ impl Slot {
             handle,
             due_at: Some(Instant::now()),
             events: Vec::new(),
+            source: None,
+            is_holding: false,
             rate: 0.0,
             receive_rate: 0.0,
             is_on_beam: profile.is_on_own_beam(),
@@ -87,7 +96,7 @@ impl Slot {
 
     pub fn push_event(&mut self, event: ConnectionEvent, now: Instant, tick: &Tick) {
         if self.events.is_empty() {
-            self.schedule_visit(now + tick.get_input_delay(self.rate));
+            self.schedule_visit(now + tick.get_input_delay(self.rate, self.is_holding));
         }
         self.events.push(event);
         self.ack_hold.iter_mut().for_each(|hold| hold.record_arrival(now));
@@ -133,6 +142,13 @@ impl Slot {
             self.rate = writer.get_rate().max(self.receive_rate);
         }
         self.awaits_beam = self.is_on_beam && self.writer.as_ref().is_some_and(|writer| writer.has_data());
+        self.is_holding = self.find_hold_end(now).is_some();
+        let source = (self.writer.is_some() && !self.is_drained).then(|| state.quic.remote_address());
+        if source != self.source {
+            self.source.into_iter().for_each(|source| visit.inboxes.remove_source(source, self.handle));
+            source.into_iter().for_each(|source| visit.inboxes.add_source(source, self.handle));
+            self.source = source;
+        }
         self.due_at = [state.quic.poll_timeout(), write_at, hold_end].into_iter().flatten().min();
         drop(state);
     }
@@ -190,7 +206,7 @@ impl Slot {
         };
         beam.iter_mut().for_each(|beam| beam.record_send(sent_bytes));
         if let Some(hold) = self.ack_hold.as_mut().filter(|_| sent_bytes > 0) {
-            hold.record_transmit(visit.now, visit.ack_interval);
+            hold.record_transmit(visit.now, sent_bytes, visit.ack_interval);
         }
     }
 }
