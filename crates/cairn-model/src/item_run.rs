@@ -1,25 +1,40 @@
-//! Runs: the small observations of one tile and period, in columns, for queries of a long history.
+//! Runs: the observations of one tile and period, in columns, for queries of a long history.
 //!
 //! A run groups its *entries* into *buckets* by kind and by the cell of their position. A bucket has the totals and the bounds
-//! of its entries, so that the [`Pruner`] reads the columns of few buckets. A run stays right whatever the time and the
-//! manifest's kinds become. Only its [occlusions](occlusion), which save time, depend on those.
+//! of its entries, so that a query reads the columns of few buckets. A run stays right whatever the time and the manifest's
+//! kinds become. Only its [occlusions](occlusion), which save time, depend on those.
+//!
+//! A *wide* entry exceeds [`get_max_entry_radius_m`] at the fleet's resolution. Its bucket has a cell of the first coarser
+//! resolution at which it does not, and the run lacks its covered cells.
+//!
+//! A query [surveys](survey) each run, [resolves](links) the corrections, and then runs one [`Pruner`] per kind.
 
 mod buckets;
 mod builder;
 mod contenders;
 mod depth_map;
 mod essentials;
+mod links;
 mod occlusion;
+mod period;
 mod pruner;
+mod query;
 mod ring;
 mod sample_points;
 mod sites;
+mod slot_map;
+mod survey;
+mod visibility;
 
 use bytes::{Buf, BufMut};
 
-pub use self::buckets::{RunQuery, RunReader};
+pub use self::buckets::{BucketReader, RunReader};
 pub use self::builder::{EntryCells, RunBuilder, RunEntry};
+pub use self::contenders::ContenderKeys;
+pub use self::links::DirectCorrections;
 pub use self::pruner::{EssentialItems, Pruner, SelectedItem};
+pub use self::query::{PruningLimits, RunQuery};
+pub use self::survey::RunSurvey;
 use crate::Timestamp;
 use crate::alias::{Alias, StreamId};
 use crate::fleet::{Fleet, NodeId};
@@ -32,7 +47,10 @@ use crate::value::Kind;
 /// An outline may exceed its observation's radius by less than this.
 const OUTLINE_MARGIN_M: f64 = 1.0;
 
-/// Returns the largest radius of an entry: 303 m at resolution 10.
+/// Changes with the meaning of a run's bytes, so that stored runs are built again.
+pub const RUN_FORMAT: i64 = 2;
+
+/// Returns the largest radius in a bucket whose cell has `resolution`: 303 m at resolution 10.
 pub fn get_max_entry_radius_m(resolution: Resolution) -> f64 {
     4.0 * resolution.edge_length_m()
 }
@@ -54,10 +72,11 @@ pub enum Column {
     Extents,
     Grades,
     Identities,
+    Links,
 }
 
 impl Column {
-    pub const COUNT: usize = 4;
+    pub const COUNT: usize = 5;
 }
 
 /// A little-endian element of a column.
@@ -110,7 +129,7 @@ impl Record for EntryExtent {
 struct EntryGrade {
     captured_at: Timestamp,
     importance: f32,
-    /// Its covered cells, among the [`ring::CellRings`] of its bucket's cell.
+    /// Its covered cells, among the [`ring::CellRings`] of its bucket's cell. A wide entry has 0.
     cell_bits: u64,
 }
 
@@ -154,6 +173,27 @@ impl Record for EntryIdentity {
     }
 }
 
+/// The entry `index` names `predecessor` in its `supersedes`. The column is ascending by `index`.
+#[derive(Clone, Copy)]
+struct EntryLink {
+    index: u32,
+    predecessor: u64,
+}
+
+impl Record for EntryLink {
+    const COLUMN: Column = Column::Links;
+    const SIZE_BYTES: usize = 12;
+
+    fn encode(&self, bytes: &mut Vec<u8>) {
+        bytes.put_u32_le(self.index);
+        bytes.put_u64_le(self.predecessor);
+    }
+
+    fn decode(mut bytes: &[u8]) -> Self {
+        Self { index: bytes.get_u32_le(), predecessor: bytes.get_u64_le() }
+    }
+}
+
 /// Consecutive entries, newest first.
 #[derive(Clone, Copy)]
 struct Bucket {
@@ -173,8 +213,12 @@ struct Bucket {
     source: NodeId,
     max_cell_count: u8,
     has_outlines: bool,
-    /// Newer and more valuable entries of the run cover all the ground of each entry.
+    /// Newer and more valuable entries of the run cover all the ground and all the cells of each entry.
     is_occluded: bool,
+    /// Each entry has [`EntryLink`]s.
+    has_corrections: bool,
+    /// Each entry was named by a correction, which need not be in force.
+    has_predecessors: bool,
 }
 
 impl Bucket {
@@ -207,7 +251,8 @@ impl Record for Bucket {
             bytes.put_u32_le(number);
         }
         bytes.put_u16_le(self.source.0);
-        bytes.put_slice(&[self.max_cell_count, u8::from(self.has_outlines) | u8::from(self.is_occluded) << 1]);
+        let flags = [self.has_outlines, self.is_occluded, self.has_corrections, self.has_predecessors];
+        bytes.put_slice(&[self.max_cell_count, flags.into_iter().rfold(0, |bits, flag| bits << 1 | u8::from(flag))]);
     }
 
     #[inline]
@@ -227,6 +272,8 @@ impl Record for Bucket {
             max_cell_count: bytes.get_u8(),
             has_outlines: bytes[0] & 1 != 0,
             is_occluded: bytes[0] & 2 != 0,
+            has_corrections: bytes[0] & 4 != 0,
+            has_predecessors: bytes[0] & 8 != 0,
         }
     }
 }
@@ -241,7 +288,7 @@ struct RunKind {
     bucket_count: u32,
     #[prost(uint32, tag = "3")]
     entry_count: u32,
-    /// That under which [`Bucket::is_occluded`] was found, or 0 for a kind that was distinct or unknown.
+    /// That under which [`Bucket::is_occluded`] was found, or 0 for a kind that was unknown.
     #[prost(double, tag = "4")]
     half_life_s: f64,
 }
@@ -265,6 +312,17 @@ pub struct RunHeader {
     revoked_sources: Vec<u32>,
     #[prost(int64, tag = "7")]
     newest_occluder_at: Timestamp,
+    #[prost(uint32, tag = "8")]
+    link_count: u32,
+    /// The cells of the buckets of wide entries.
+    #[prost(fixed64, repeated, tag = "9")]
+    wide_cells: Vec<u64>,
+    /// For the store: its keys whose runs have the wide observations that reach into this run's key.
+    #[prost(fixed64, repeated, tag = "10")]
+    pub owner_keys: Vec<u64>,
+    /// For the store: differs between any two runs that it has built.
+    #[prost(fixed64, tag = "11")]
+    pub build_id: u64,
 }
 
 impl RunHeader {
@@ -275,6 +333,7 @@ impl RunHeader {
             bucket_count * Bucket::SIZE_BYTES,
             entry_count * EntryExtent::SIZE_BYTES,
             entry_count * EntryGrade::SIZE_BYTES,
+            entry_count * EntryIdentity::SIZE_BYTES,
         ];
         lengths[..column as usize].iter().sum()
     }
@@ -292,9 +351,8 @@ impl RunHeader {
 
     /// Returns whether queries would be faster with a run that is built again, because the manifest has changed.
     pub fn has_outdated_occlusions(&self, fleet: &Fleet) -> bool {
-        let is_scan =
-            |name: &str| fleet.model.get_kind(fleet.model.find_kind(name)).is_some_and(|kind| !kind.is_distinct);
-        self.kinds.iter().any(|kind| is_scan(&kind.name) && !self.has_valid_occlusions(kind, fleet, Timestamp::MAX))
+        let is_known = |kind: &&RunKind| fleet.model.find_kind(&kind.name).is_some();
+        self.kinds.iter().filter(is_known).any(|kind| !self.has_valid_occlusions(kind, fleet, Timestamp::MAX))
     }
 
     pub fn discard_occlusions(&mut self) {

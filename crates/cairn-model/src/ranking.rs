@@ -24,10 +24,10 @@ use std::cmp::Reverse;
 use rustc_hash::FxHashSet;
 
 pub(crate) use self::candidates::prevent_underflow;
-use self::candidates::{Candidate, Membership, Valued};
-pub use self::candidates::{Candidates, Maxima, Repeats};
-pub use self::corrections::Correction;
+use self::candidates::{Candidate, Valued};
+pub use self::candidates::{Candidates, Maxima, Membership, Repeats};
 use self::corrections::Replacements;
+pub use self::corrections::{Correction, CorrectionGraph, CorrectionStatus};
 use self::quotas::SourceQuotas;
 use self::slots::SlotValues;
 pub use self::steps::{Contender, Steps};
@@ -108,6 +108,9 @@ pub struct KindCoverage {
 pub struct OmittedAmount {
     pub item_count: usize,
     pub size_bytes: u64,
+    /// The same two for those that are [`Membership::Required`].
+    pub required_count: usize,
+    pub required_bytes: u64,
     /// For a distinct kind, the summed value per cell of the confirmed items that cover no cell of the region.
     pub uncovering_value: f64,
 }
@@ -163,29 +166,29 @@ pub fn rank_candidates(candidates: Candidates, corrections: &[Correction]) -> Ra
 /// The candidates, once it is decided which of them belong in the answer.
 pub struct Members<'a> {
     candidates: Candidates<'a>,
-    corrections: &'a [Correction],
     /// The limits exclude no required candidate.
     do_required_fit: bool,
 }
 
 impl<'a> Members<'a> {
     /// The arguments are those of [`rank_candidates`].
-    pub fn new(candidates: Candidates<'a>, corrections: &'a [Correction]) -> Self {
+    pub fn new(candidates: Candidates<'a>, corrections: &[Correction]) -> Self {
         let (maxima, repeats) = (candidates.find_maxima(), candidates.find_repeats());
         Self::from_findings(candidates, corrections, maxima, repeats)
     }
 
     /// For a caller that finds `maxima` and `repeats` while it still reads the headers and the corrections.
+    /// `corrections` is empty after [`Candidates::with_corrections`].
     pub fn from_findings(
         mut candidates: Candidates<'a>,
-        corrections: &'a [Correction],
+        corrections: &[Correction],
         maxima: Maxima,
         repeats: Repeats,
     ) -> Self {
         candidates.assign_memberships(corrections, maxima, repeats);
         let (required_count, required_bytes) = candidates.sum_required();
         let do_required_fit = candidates.query.is_within_limits(required_count, required_bytes);
-        Self { candidates, corrections, do_required_fit }
+        Self { candidates, do_required_fit }
     }
 
     /// Returns the indexes of the required candidates if the limits exclude none of them, without ranking them.
@@ -215,7 +218,7 @@ impl<'a> Members<'a> {
 
     /// Returns the ranking without its `coverage`.
     pub fn rank_items(&self) -> Ranking {
-        let Self { candidates, corrections, do_required_fit } = self;
+        let Self { candidates, do_required_fit } = self;
         let limit = candidates.query.limit.unwrap_or(usize::MAX);
         let items = Vec::with_capacity(candidates.entries.len().min(limit));
         let mut builder = RankingBuilder {
@@ -224,7 +227,8 @@ impl<'a> Members<'a> {
             quotas: self.build_quotas(),
             size_bytes: 0,
             is_listed: vec![false; candidates.count_indexes()],
-            replacements: Replacements::new(corrections),
+            replacements: Replacements::default(),
+            unfollowed_successors: Vec::new(),
         };
         // Plain greedy would list a wide item first even if narrower ones then outdo it in every cell. Such a redundant
         // item competes only when the limits leave no room for all of those.
@@ -253,6 +257,8 @@ struct RankingBuilder<'a> {
     /// By [`Candidate::index`].
     is_listed: Vec<bool>,
     replacements: Replacements,
+    /// The listed ids that `replacements` lacks, with their positions. Most limited answers never need their chains.
+    unfollowed_successors: Vec<(u64, usize)>,
 }
 
 impl RankingBuilder<'_> {
@@ -309,20 +315,30 @@ impl RankingBuilder<'_> {
                 list_unlisted(membership, &self.is_listed).for_each(|candidate| _ = self.try_append(candidate, 0.0));
             }
         }
+        if self.is_finished() {
+            return;
+        }
         // One whose successors the limits excluded stays. The newest goes first, because it may replace older ones.
         let mut superseded: Vec<_> = list_unlisted(Membership::Superseded, &self.is_listed).collect();
         superseded.sort_by_key(|candidate| Reverse(candidate.captured_at));
         for candidate in superseded {
-            if lists_all || !self.replacements.is_replaced(candidate.id_prefix) {
+            if lists_all || !self.is_replaced(candidate.id_prefix) {
                 self.try_append(candidate, 0.0);
             }
         }
     }
 
+    fn is_replaced(&mut self, id_prefix: u64) -> bool {
+        for (successor, position) in self.unfollowed_successors.drain(..) {
+            self.replacements.add_successor(&self.candidates.corrections, successor, position);
+        }
+        self.replacements.find_position(id_prefix).is_some()
+    }
+
     fn append_pending(&mut self) {
-        let query = self.candidates.query;
-        let mut pending: Vec<_> = (self.candidates.pending.iter())
-            .filter(|entry| query.selection == Selection::All || !self.replacements.is_replaced(entry.id_prefix))
+        let (candidates, query) = (self.candidates, self.candidates.query);
+        let mut pending: Vec<_> = (candidates.pending.iter())
+            .filter(|entry| query.selection == Selection::All || !self.is_replaced(entry.id_prefix))
             .map(Candidate::with_own_value)
             .collect();
         sort_by_rank(&mut pending);
@@ -359,8 +375,8 @@ impl RankingBuilder<'_> {
         let Candidate { index, is_unconfirmed, .. } = *candidate;
         self.ranking.items.push(RankedItem { index: index as usize, value, is_unconfirmed });
         self.is_listed[candidate.index as usize] = true;
-        if !candidate.is_in_future {
-            self.replacements.add_successor(candidate.id_prefix);
+        if !candidate.is_in_future && !self.candidates.corrections.is_empty() {
+            self.unfollowed_successors.push((candidate.id_prefix, self.ranking.items.len() - 1));
         }
         true
     }

@@ -132,7 +132,13 @@ impl Kind {
     /// Returns the logarithm of an observation's value, up to a term that all of this kind share. It orders them without
     /// a clock, and also where their values are equal through an underflow, an age of zero or a weight of zero.
     pub fn compute_precedence(&self, importance: f64, captured_at: Timestamp) -> f64 {
-        importance.log2() + captured_at as f64 / 1000.0 / self.half_life_s
+        importance.log2() + self.compute_time_precedence(captured_at)
+    }
+
+    /// Returns the precedence at an importance of 1.
+    #[inline]
+    pub fn compute_time_precedence(&self, captured_at: Timestamp) -> f64 {
+        captured_at as f64 / 1000.0 / self.half_life_s
     }
 }
 

@@ -103,7 +103,7 @@ impl<F: FnMut(ScannedItem) -> bool> ItemSink for F {
 pub struct ScannedRow {
     pub alias: Alias,
     pub holding: Holding,
-    pub(crate) id_prefix: u64,
+    pub id_prefix: u64,
     pub(crate) arrival: i64,
     /// The row's copy of the header.
     pub(crate) header: Option<HeaderKey>,
@@ -316,9 +316,14 @@ impl Store {
         filter: ScanFilter<'_>,
         accept_item: impl FnMut(ScannedItem) -> bool,
     ) -> Result<AreaScan> {
+        self.scan_area_into(area, filter, accept_item)
+    }
+
+    /// As [`Self::scan_area`], for a sink that can stop the scan.
+    pub fn scan_area_into(&self, area: &QueryArea, filter: ScanFilter<'_>, sink: impl ItemSink) -> Result<AreaScan> {
         let fleet = self.volume().get_fleet();
         self.scan_snapshot(filter, |snapshot| {
-            let mut scanner = Scanner::new(&fleet.model, area, filter, accept_item);
+            let mut scanner = Scanner::new(&fleet.model, area, filter, sink);
             read_rows(snapshot, area, filter, |batch| scanner.scan_batch(batch))?;
             Ok(scanner.scan)
         })

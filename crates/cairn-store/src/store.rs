@@ -22,6 +22,9 @@ use crate::index::read::ConnectionPool;
 use crate::recovery::{Thoroughness, recover_store};
 use crate::volume::Volume;
 
+/// Enough for the inner pages of the table of runs.
+const RUN_CACHE_BYTES: u64 = 512 << 10;
+
 /// Cheap to clone. Dropping the last clone, reader and writer finishes the submitted work and unlocks the directory.
 #[derive(Clone)]
 pub struct Store(Arc<Shared>);
@@ -29,6 +32,8 @@ pub struct Store(Arc<Shared>);
 /// The fields drop in this order: closing `jobs` ends the thread.
 struct Shared {
     connections: ConnectionPool,
+    /// Only an archive has these. They read the pages of runs, which a cache does not help.
+    run_connections: Option<ConnectionPool>,
     jobs: mpsc::Sender<Job>,
     _thread: JoinOnDrop,
     volume: Arc<Volume>,
@@ -62,12 +67,15 @@ impl Store {
 
     pub(crate) fn start_thread(config: &StoreConfig, committer: Committer, index_file: IndexFile) -> Result<Self> {
         // An error after the thread's start would leave the directory locked until that thread has ended.
+        let open_run_connections = || ConnectionPool::new(index_file.clone(), RUN_CACHE_BYTES);
+        let run_connections = config.get_profile().is_archive.then(open_run_connections).transpose()?;
         let connections = ConnectionPool::new(index_file, config.index_cache_bytes)?;
         let (volume, (jobs, receiver)) = (committer.volume.clone(), mpsc::channel());
         let thread = thread::Builder::new().name("cairn-store".into()).spawn(|| committer.run_jobs(receiver))?;
         let missing_record_count = config.missing_record_count.clone();
         Ok(Self(Arc::new(Shared {
             connections,
+            run_connections,
             jobs,
             _thread: JoinOnDrop(Some(thread)),
             volume,
@@ -120,6 +128,12 @@ impl Store {
 
     pub(crate) fn read_index<T>(&self, read: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
         self.read_index_exclusively(|connection| read(connection))
+    }
+
+    /// As [`Self::read_index`], on a connection that no other kind of read waits for.
+    pub(crate) fn read_runs<T>(&self, read: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
+        let pool = self.0.run_connections.as_ref().unwrap_or(&self.0.connections);
+        pool.run_read(|connection| read(connection)).inspect_err(|error| self.0.volume.report_index_damage(error))
     }
 
     /// Unlike a shared reference to a connection, this one can pass to another thread.

@@ -1,22 +1,18 @@
-//! Reads the buckets of runs, and finds which of their entries match a query's ground and `since`.
+//! Reads the entries of buckets, and finds which of them match a query's ground.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::OnceLock;
 
-use geo::Coord;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
-use super::sites::Sites;
+use super::query::RunQuery;
+use super::sites::Site;
 use super::{Bucket, Column, EntryExtent, EntryGrade, EntryIdentity, Record, RunHeader};
 use crate::Timestamp;
-use crate::fleet::Fleet;
-use crate::footprint::Outline;
-use crate::grid::{Cell, Position, Region};
-use crate::query_area::QueryArea;
-use crate::ranking::Query;
+use crate::footprint::{Footprint, Outline};
+use crate::grid::{Cell, Coverage};
+use crate::query_area::Clipper;
+use crate::ranking::CorrectionStatus;
 use crate::shape::Shape;
-use crate::shape::cover::list_sample_positions;
 use crate::shape::local::Contact;
 use crate::value::KindId;
 
@@ -37,15 +33,25 @@ pub trait RunReader {
     fn read_outline(&mut self, run_index: usize, captured_at: Timestamp, arrival: i64) -> Result<Outline, Self::Error>;
 }
 
-/// A bucket of a queried kind whose entries may match.
+/// A bucket of a queried kind, cut off at the query's `since`.
 #[derive(Clone, Copy)]
-pub struct NearBucket {
+pub struct NearBucket<'a> {
     pub bucket: Bucket,
     pub run_index: u32,
     /// The index in the run of its first entry.
     pub first_index: u32,
-    pub site_index: u32,
+    pub site: &'a Site,
     pub kind: Option<KindId>,
+}
+
+impl NearBucket<'_> {
+    pub fn get_indexes(&self) -> Range<u32> {
+        self.first_index..self.first_index + self.bucket.entry_count
+    }
+
+    pub fn get_reach_m(&self) -> f64 {
+        self.bucket.get_reach_m(self.site.resolution)
+    }
 }
 
 /// An entry that matches.
@@ -56,98 +62,34 @@ pub struct Match {
     pub extent: EntryExtent,
 }
 
-/// What the [`super::Pruner`]s of one query share.
-pub struct RunQuery<'a> {
-    pub(super) area: &'a QueryArea,
-    reached_region: Region,
-    pub(super) fleet: &'a Fleet,
-    pub(super) query: &'a Query,
-    pub(super) now: Timestamp,
-    headers: Vec<RunHeader>,
-    /// The entries with these ids make no other dispensable.
-    uncertain_ids: Option<&'a FxHashSet<u64>>,
-    sample_positions: OnceLock<Vec<Position>>,
-}
-
-impl<'a> RunQuery<'a> {
-    /// `reached_region` has the cells within [`super::get_entry_reach_m`] of `area`. The runs have each id once, and nothing
-    /// that is retracted.
-    pub fn new(
-        (area, reached_region): (&'a QueryArea, Region),
-        fleet: &'a Fleet,
-        query: &'a Query,
-        now: Timestamp,
-        headers: Vec<RunHeader>,
-    ) -> Self {
-        let sample_positions = OnceLock::new();
-        Self { area, reached_region, fleet, query, now, headers, uncertain_ids: None, sample_positions }
-    }
-
-    /// The essential scans are then those of the ground with or without any of `ids`. A run that has one of those must have
-    /// [discarded](RunHeader::discard_occlusions) its occlusions.
-    #[must_use]
-    pub fn with_uncertain_ids(self, ids: &'a FxHashSet<u64>) -> Self {
-        Self { uncertain_ids: Some(ids), ..self }
-    }
-
-    /// Returns the queried kinds that have entries.
-    pub fn list_kinds(&self) -> BTreeSet<Option<KindId>> {
-        let kinds = self.headers.iter().flat_map(|header| &header.kinds);
-        kinds
-            .map(|kind| self.fleet.model.find_kind(&kind.name))
-            .filter(|kind| self.query.includes_kind(*kind))
-            .collect()
-    }
-
-    /// Returns the indexes of the runs, that with the newest entry first.
-    pub(super) fn list_runs(&self) -> Vec<u32> {
-        let mut indexes = Vec::from_iter(0..self.headers.len() as u32);
-        indexes.sort_by_key(|index| std::cmp::Reverse(self.headers[*index as usize].newest_at));
-        indexes
-    }
-
-    /// By ascending latitude.
-    pub(super) fn get_sample_positions(&self) -> &[Position] {
-        self.sample_positions.get_or_init(|| {
-            let mut positions = list_sample_positions(self.area.shape());
-            positions.sort_unstable_by_key(|position| position.lat_e7);
-            positions
-        })
-    }
-}
-
+/// The reads of one thread.
 pub struct BucketReader<'a, R> {
-    pub area: &'a QueryArea,
-    pub fleet: &'a Fleet,
-    pub sites: Sites<'a>,
-    run_query: &'a RunQuery<'a>,
-    /// By run: whether [`Self::is_unconfirmed`] has to read.
-    may_be_unconfirmed: Vec<bool>,
+    pub(super) run_query: &'a RunQuery<'a>,
+    /// By run: whether it has a revoked source.
+    has_revoked_source: Vec<bool>,
     reader: R,
     bytes: Vec<u8>,
     /// By [`Bucket::footprint_hash`] and cell.
     uniform_matches: FxHashMap<(u64, Cell), bool>,
+    clipper: Clipper<'a>,
 }
 
 impl<'a, R: RunReader> BucketReader<'a, R> {
     pub fn new(run_query: &'a RunQuery<'a>, reader: R) -> Self {
-        let RunQuery { area, fleet, reached_region, headers, uncertain_ids, .. } = run_query;
+        let RunQuery { area, fleet, headers, .. } = run_query;
         let revoked = &fleet.retractions.unconfirmed_sources;
-        let may_be_unconfirmed =
-            |header: &RunHeader| uncertain_ids.is_some() || revoked.iter().any(|source| header.has_source(source.node));
+        let has_revoked_source = |header: &RunHeader| revoked.iter().any(|source| header.has_source(source.node));
         Self {
-            area,
-            fleet,
-            sites: Sites::new(area, reached_region),
             run_query,
-            may_be_unconfirmed: headers.iter().map(may_be_unconfirmed).collect(),
+            has_revoked_source: headers.iter().map(has_revoked_source).collect(),
             reader,
             bytes: Vec::new(),
             uniform_matches: FxHashMap::default(),
+            clipper: Clipper::new(area.region(), area.resolution()),
         }
     }
 
-    fn iter_records<T: Record>(
+    pub(super) fn iter_records<T: Record>(
         &mut self,
         run_index: u32,
         indexes: Range<u32>,
@@ -159,88 +101,35 @@ impl<'a, R: RunReader> BucketReader<'a, R> {
         Ok(self.bytes.chunks_exact(T::SIZE_BYTES).map(T::decode))
     }
 
-    pub fn read_record<T: Record>(&mut self, near: &NearBucket, index: u32) -> Result<T, R::Error> {
+    pub(super) fn read_record<T: Record>(&mut self, near: &NearBucket, index: u32) -> Result<T, R::Error> {
         Ok(self.iter_records(near.run_index, index..index + 1)?.next().expect("the reader returns the whole range"))
     }
 
-    /// Replaces `near_buckets` with those of `kind` in one run.
-    pub fn load_buckets(
-        &mut self,
-        run_index: u32,
-        kind: Option<KindId>,
-        near_buckets: &mut Vec<NearBucket>,
-    ) -> Result<(), R::Error> {
-        let RunQuery { fleet, query, now, headers, .. } = self.run_query;
-        let (header, mut first_bucket, mut first_entry) = (&headers[run_index as usize], 0, 0);
-        near_buckets.clear();
-        for run_kind in &header.kinds {
-            let (indexes, mut end_index) = (first_bucket..first_bucket + run_kind.bucket_count, first_entry);
-            (first_bucket, first_entry) = (indexes.end, first_entry + run_kind.entry_count);
-            if fleet.model.find_kind(&run_kind.name) == kind {
-                let has_valid_occlusions = header.has_valid_occlusions(run_kind, fleet, *now);
-                near_buckets.extend(self.iter_records(run_index, indexes)?.map(|mut bucket: Bucket| {
-                    let first_index = end_index;
-                    end_index += bucket.entry_count;
-                    bucket.is_occluded &= has_valid_occlusions;
-                    NearBucket { bucket, run_index, first_index, site_index: 0, kind }
-                }));
-            }
-        }
-        let (sites, resolution) = (&mut self.sites, self.area.resolution());
-        near_buckets.retain_mut(|near| {
-            let is_queried = Some(near.bucket.newest_at) >= query.since;
-            let Some(site_index) = is_queried.then(|| sites.find_index(near.bucket.cell)).flatten() else {
-                return false;
-            };
-            near.site_index = site_index;
-            let (ground, reach_m) = (&sites.get_site(site_index).ground, near.bucket.get_reach_m(resolution));
-            ground.as_ref().is_none_or(|ground| ground.test_disc(Coord::zero(), reach_m) != Contact::Disjoint)
-        });
-        Ok(())
-    }
-
-    /// Returns whether it is known without reading them that all entries match.
-    pub fn matches_all(&self, near: &NearBucket) -> bool {
-        Some(near.bucket.oldest_at) >= self.run_query.query.since
-            && self.sites.get_site(near.site_index).ground.is_none()
-    }
-
     /// Replaces `grades` with those of all the bucket's entries.
-    pub fn load_grades(&mut self, near: &NearBucket, grades: &mut Vec<EntryGrade>) -> Result<(), R::Error> {
+    pub(super) fn load_grades(&mut self, near: &NearBucket, grades: &mut Vec<EntryGrade>) -> Result<(), R::Error> {
         grades.clear();
-        let indexes = near.first_index..near.first_index + near.bucket.entry_count;
-        grades.extend(self.iter_records::<EntryGrade>(near.run_index, indexes)?);
+        grades.extend(self.iter_records::<EntryGrade>(near.run_index, near.get_indexes())?);
         Ok(())
     }
 
     /// Replaces `matches` with those of the bucket.
-    pub fn load_matches(&mut self, near: &NearBucket, matches: &mut Vec<Match>) -> Result<(), R::Error> {
+    pub(super) fn load_matches(&mut self, near: &NearBucket, matches: &mut Vec<Match>) -> Result<(), R::Error> {
         matches.clear();
-        let (bucket, since) = (&near.bucket, self.run_query.query.since);
-        let mut indexes = near.first_index..near.first_index + bucket.entry_count;
-        if Some(bucket.oldest_at) < since {
-            let grades = self.iter_records::<EntryGrade>(near.run_index, indexes.clone())?;
-            indexes.end = indexes.start + grades.take_while(|grade| Some(grade.captured_at) >= since).count() as u32;
-        }
-        let is_inner = self.sites.get_site(near.site_index).ground.is_none();
-        let is_uniform = bucket.has_outlines && bucket.footprint_hash != 0;
-        if !is_inner && is_uniform && !self.test_uniform_bucket(near)? {
+        let (bucket, site, shape) = (&near.bucket, near.site, self.run_query.area.shape());
+        let is_uniform = bucket.has_outlines && bucket.footprint_hash != 0 && !site.is_wide;
+        if site.ground.is_some() && is_uniform && !self.test_uniform_bucket(near)? {
             return Ok(());
         }
-        let extents = self.iter_records(near.run_index, indexes.clone())?;
-        matches.extend(indexes.zip(extents).map(|(index, extent)| Match { index, extent }));
-        if is_inner || is_uniform {
-            return Ok(());
-        }
+        let extents = self.iter_records(near.run_index, near.get_indexes())?;
+        matches.extend(near.get_indexes().zip(extents).map(|(index, extent)| Match { index, extent }));
+        let Some(ground) = site.ground.as_ref().filter(|_| !is_uniform) else { return Ok(()) };
         if bucket.has_outlines {
             for entry in std::mem::take(matches) {
                 matches.extend(self.test_outline(near, entry)?.then_some(entry));
             }
             return Ok(());
         }
-        let (site, shape) = (self.sites.get_site(near.site_index), self.area.shape());
-        let ground = site.ground.as_ref().expect("the cell is not an inner one");
-        // A disc that covers the centre of another cell of the ground also intersects the ground.
+        // A disc that covers the centre of a cell of the ground also intersects the ground. A wide one has that of its own.
         matches.retain(|Match { extent, .. }| {
             match ground.test_disc(site.map.project_position(extent.position), extent.get_radius_m()) {
                 Contact::Undecided => {
@@ -249,6 +138,24 @@ impl<'a, R: RunReader> BucketReader<'a, R> {
                 contact => contact == Contact::Intersecting,
             }
         });
+        Ok(())
+    }
+
+    /// As [`Self::load_matches`], for those whose status passes `is_accepted`.
+    pub(super) fn load_matches_by_status(
+        &mut self,
+        near: &NearBucket,
+        is_accepted: impl Fn(CorrectionStatus) -> bool,
+        matches: &mut Vec<Match>,
+    ) -> Result<(), R::Error> {
+        self.load_matches(near, matches)?;
+        if near.bucket.has_predecessors {
+            for entry in std::mem::take(matches) {
+                matches.extend(is_accepted(self.find_status(near, entry.index)?).then_some(entry));
+            }
+        } else if !is_accepted(CorrectionStatus::Uncorrected) {
+            matches.clear();
+        }
         Ok(())
     }
 
@@ -264,17 +171,22 @@ impl<'a, R: RunReader> BucketReader<'a, R> {
     }
 
     fn test_outline(&mut self, near: &NearBucket, Match { index, extent }: Match) -> Result<bool, R::Error> {
-        let site = self.sites.get_site(near.site_index);
-        let (point, inner_bits) = (site.map.project_position(extent.position), site.inner_bits);
+        let (site, area) = (near.site, self.run_query.area);
+        let point = site.map.project_position(extent.position);
         let radius_m = extent.get_radius_m() + near.bucket.get_margin_m();
         if site.ground.as_ref().is_some_and(|ground| ground.test_disc(point, radius_m) == Contact::Disjoint) {
             return Ok(false);
         }
-        Ok(self.read_record::<EntryGrade>(near, index)?.cell_bits & inner_bits != 0
-            || self.read_outline(near, index)?.is_some_and(|outline| self.area.shape().intersects(&outline.to_shape())))
+        let covers_inner_cell = if site.is_wide {
+            area.inner_region().contains(Cell::from_position(extent.position, area.resolution()))
+        } else {
+            self.read_record::<EntryGrade>(near, index)?.cell_bits & site.inner_bits != 0
+        };
+        Ok(covers_inner_cell
+            || self.read_outline(near, index)?.is_some_and(|outline| area.shape().intersects(&outline.to_shape())))
     }
 
-    pub fn read_outline(&mut self, near: &NearBucket, index: u32) -> Result<Option<Outline>, R::Error> {
+    pub(super) fn read_outline(&mut self, near: &NearBucket, index: u32) -> Result<Option<Outline>, R::Error> {
         if !near.bucket.has_outlines {
             return Ok(None);
         }
@@ -283,13 +195,30 @@ impl<'a, R: RunReader> BucketReader<'a, R> {
         self.reader.read_outline(near.run_index as usize, captured_at, arrival).map(Some)
     }
 
-    /// See [`crate::fleet::Retractions::is_unconfirmed`]. An uncertain id counts too.
-    pub fn is_unconfirmed(&mut self, near: &NearBucket, index: u32) -> Result<bool, R::Error> {
-        if !self.may_be_unconfirmed[near.run_index as usize] {
+    /// Returns the covered cells of a wide entry, where they are in the tiles of the area's region.
+    pub(super) fn compute_wide_cells(&mut self, extent: EntryExtent, outline: Option<&Outline>) -> Coverage {
+        let footprint = Footprint { position: extent.position, radius_m: extent.get_radius_m(), outline };
+        self.clipper.compute_cells(&footprint.to_shape(), extent.position)
+    }
+
+    pub(super) fn find_status(&mut self, near: &NearBucket, index: u32) -> Result<CorrectionStatus, R::Error> {
+        match self.run_query.corrections.get().filter(|_| near.bucket.has_predecessors) {
+            Some(corrections) => Ok(corrections.get_status(self.read_record::<EntryIdentity>(near, index)?.id_prefix)),
+            None => Ok(CorrectionStatus::Uncorrected),
+        }
+    }
+
+    /// See [`crate::fleet::Retractions::is_unconfirmed`]. An uncertain entry counts too.
+    pub(super) fn is_unconfirmed(&mut self, near: &NearBucket, index: u32) -> Result<bool, R::Error> {
+        let RunQuery { fleet, uncertain_ids, corrections, .. } = self.run_query;
+        if near.bucket.has_predecessors && corrections.get().is_none() {
+            return Ok(true);
+        }
+        if !self.has_revoked_source[near.run_index as usize] && uncertain_ids.is_none() {
             return Ok(false);
         }
         let EntryIdentity { alias, id_prefix, .. } = self.read_record(near, index)?;
-        Ok(self.fleet.retractions.is_unconfirmed(id_prefix, alias.stream)
-            || self.run_query.uncertain_ids.is_some_and(|ids| ids.contains(&id_prefix)))
+        Ok(fleet.retractions.is_unconfirmed(id_prefix, alias.stream)
+            || uncertain_ids.is_some_and(|ids| ids.contains(&id_prefix)))
     }
 }

@@ -10,8 +10,9 @@ use super::essentials::EntryKey;
 use super::{EntryGrade, EntryIdentity, compute_cell_value};
 use crate::Timestamp;
 use crate::footprint::Footprint;
-use crate::ranking::{Contender, Steps};
-use crate::value::KindId;
+use crate::grid::Cell;
+use crate::ranking::{Contender, CorrectionStatus, Membership, Steps};
+use crate::value::{GainRule, Kind, KindId};
 
 /// Orders entries by their own values. The bits of floats that are not negative have their order.
 type Priority = (u64, Timestamp);
@@ -20,65 +21,153 @@ fn get_priority(contender: &Contender) -> Priority {
     (contender.get_own_value().to_bits(), contender.captured_at)
 }
 
+/// Returns that of an entry which is neither dated in the future nor a maximum among the scans.
+pub fn get_membership(kind: Option<&Kind>, is_correction: bool, status: CorrectionStatus) -> Membership {
+    match (kind, status) {
+        (_, CorrectionStatus::Superseded) => Membership::Superseded,
+        (Some(kind), _) if kind.is_distinct || is_correction => Membership::Required,
+        (Some(_), CorrectionStatus::Corrected) => Membership::Required,
+        _ => Membership::Redundant,
+    }
+}
+
+/// The most valuable contenders among some buckets.
+pub struct ContenderKeys(pub(super) BinaryHeap<Reverse<(Priority, EntryKey)>>);
+
+/// The upper bounds over some buckets.
+#[derive(Clone, Copy, Default)]
+pub struct BucketBounds {
+    importance: f32,
+    slot_count: u32,
+}
+
+impl BucketBounds {
+    pub const CLASS_COUNT: usize = 4;
+
+    /// A few wide or linked entries would otherwise weaken the bounds of all.
+    pub fn get_class(near: &NearBucket) -> usize {
+        usize::from(near.bucket.has_corrections || near.bucket.has_predecessors) | usize::from(near.site.is_wide) << 1
+    }
+
+    pub fn has_links(class: usize) -> bool {
+        class & 1 != 0
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.slot_count == 0
+    }
+
+    pub fn add_bucket(&mut self, near: &NearBucket) {
+        self.merge(Self { importance: near.bucket.max_importance, slot_count: get_max_slot_count(near) });
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        (self.importance, self.slot_count) =
+            (self.importance.max(other.importance), self.slot_count.max(other.slot_count));
+    }
+}
+
+fn get_max_slot_count(near: &NearBucket) -> u32 {
+    if near.site.is_wide {
+        return near.site.get_near_cells(near.get_reach_m()).len().max(1) as u32;
+    }
+    let slot_bits = near.bucket.cell_bits & near.site.region_bits | near.site.own_bit;
+    slot_bits.count_ones().min(near.bucket.max_cell_count.into())
+}
+
 pub struct ContenderSearch<'a> {
     pub steps: &'a Steps,
     pub selected_keys: &'a FxHashSet<EntryKey>,
+    pub kind: Option<KindId>,
+    pub definition: Option<&'a Kind>,
     pub now: Timestamp,
     pub max_count: usize,
 }
 
 impl ContenderSearch<'_> {
-    /// Returns the most valuable `max_count` contenders of `buckets` that are not selected.
-    pub fn find_keys<R: RunReader>(
+    fn compute_value(&self, importance: f32, captured_at: Timestamp) -> f64 {
+        self.definition.map_or(0.0, |kind| compute_cell_value(kind, importance, captured_at, self.now))
+    }
+
+    /// Returns a contender that can do whatever an entry of `class` within these bounds can.
+    fn build_bound(&self, class: usize, bounds: BucketBounds, captured_at: Timestamp) -> Contender {
+        let is_required = BucketBounds::has_links(class) || self.definition.is_some_and(|kind| kind.is_distinct);
+        Contender {
+            kind: self.kind,
+            membership: if is_required { Membership::Required } else { Membership::Redundant },
+            gain_rule: if is_required { GainRule::DISTINCT } else { GainRule::REDUNDANT },
+            cell_value: self.compute_value(bounds.importance, captured_at),
+            slot_count: bounds.slot_count,
+            captured_at,
+            size_bytes: 0,
+            source: None,
+            is_unconfirmed: false,
+        }
+    }
+
+    fn may_matter_anywhere(&self, bound: &Contender) -> bool {
+        self.steps.may_change_ranking_anywhere(bound) || self.steps.may_change_repeats(bound, None)
+    }
+
+    /// Returns a time before which no entry of `class` is a contender.
+    pub fn find_earliest_time(&self, class: usize, bounds: BucketBounds) -> Timestamp {
+        if bounds.is_empty() {
+            return Timestamp::MAX;
+        }
+        // Each age is a quarter more than the previous one.
+        let ages_ms = std::iter::successors(Some(1000_i64), |age_ms| age_ms.checked_add(age_ms / 4));
+        let mut times = ages_ms.map(|age_ms| self.now.saturating_sub(age_ms));
+        times.find(|time| !self.may_matter_anywhere(&self.build_bound(class, bounds, *time))).unwrap_or(Timestamp::MIN)
+    }
+
+    /// Returns the most valuable `max_count` contenders of `buckets` that are not selected. `earliest_times` is by class.
+    pub fn find_keys<'b, R: RunReader>(
         &self,
         reader: &mut BucketReader<R>,
-        buckets: &[NearBucket],
-    ) -> Result<Vec<EntryKey>, R::Error> {
+        buckets: impl Iterator<Item = (usize, &'b NearBucket<'b>)>,
+        earliest_times: [Timestamp; BucketBounds::CLASS_COUNT],
+    ) -> Result<ContenderKeys, R::Error> {
         let mut best = BinaryHeap::<Reverse<(Priority, EntryKey)>>::new();
-        let (mut matches, mut grades) = (Vec::new(), Vec::new());
-        let earliest_at = buckets.first().map_or(0, |near| self.find_earliest_time(reader, near.kind, buckets));
-        for (near, bucket_index) in buckets.iter().zip(0..) {
-            let (bucket, site) = (&near.bucket, reader.sites.get_site(near.site_index));
-            let kind = reader.fleet.model.get_kind(near.kind);
-            let compute_value = |importance, captured_at| {
-                kind.map_or(0.0, |kind| compute_cell_value(kind, importance, captured_at, self.now))
-            };
-            let has_room = |best: &BinaryHeap<Reverse<(Priority, EntryKey)>>, contender: &Contender| {
-                best.len() < self.max_count || best.peek().is_some_and(|least| get_priority(contender) > least.0.0)
-            };
+        let has_room = |best: &BinaryHeap<Reverse<(Priority, EntryKey)>>, contender: &Contender| {
+            best.len() < self.max_count || best.peek().is_some_and(|least| get_priority(contender) > least.0.0)
+        };
+        let (mut matches, mut grades, mut cells) = (Vec::new(), Vec::new(), Vec::new());
+        for (bucket_index, near) in buckets {
+            let (bucket, site, class) = (&near.bucket, near.site, BucketBounds::get_class(near));
             // Most buckets end here, without their values.
-            if bucket.newest_at < earliest_at {
+            if bucket.newest_at < earliest_times[class] {
                 continue;
             }
-            let slot_bits = bucket.cell_bits & site.region_bits | site.own_bit;
-            let bound = Contender {
-                kind: near.kind,
-                cell_value: compute_value(bucket.max_importance, bucket.newest_at),
-                slot_count: slot_bits.count_ones().min(bucket.max_cell_count.into()),
-                captured_at: bucket.newest_at,
-                size_bytes: bucket.min_size_bytes,
-                source: bucket.get_sole_source(),
-                is_unconfirmed: false,
+            let own_bounds = BucketBounds { importance: bucket.max_importance, slot_count: get_max_slot_count(near) };
+            let (size_bytes, source) = (bucket.min_size_bytes, bucket.get_sole_source());
+            let bound = Contender { size_bytes, source, ..self.build_bound(class, own_bounds, bucket.newest_at) };
+            let may_change_ranking = || {
+                let slot_bits = bucket.cell_bits & site.region_bits | site.own_bit;
+                site.is_wide || self.steps.may_change_ranking(&bound, site.rings.iter_cells(slot_bits))
             };
-            let may_change_ranking = self.steps.may_change_ranking(&bound, site.rings.iter_cells(slot_bits));
-            if !has_room(&best, &bound) || !(may_change_ranking || self.steps.may_change_repeats(&bound, None)) {
+            if !has_room(&best, &bound)
+                || !self.may_matter_anywhere(&bound)
+                || !(self.steps.may_change_repeats(&bound, None) || may_change_ranking())
+            {
                 continue;
             }
             reader.load_matches(near, &mut matches)?;
             reader.load_grades(near, &mut grades)?;
             for entry in &matches {
-                let (key, grade) = ((bucket_index, entry.index), grades[(entry.index - near.first_index) as usize]);
-                if grade.captured_at < earliest_at {
+                let (key, grade) =
+                    ((bucket_index as u32, entry.index), grades[(entry.index - near.first_index) as usize]);
+                if grade.captured_at < earliest_times[class] {
                     break;
                 }
-                let contender = Contender {
-                    cell_value: compute_value(grade.importance, grade.captured_at),
-                    slot_count: reader.sites.get_site(near.site_index).get_slot_bits(grade.cell_bits).count_ones(),
-                    captured_at: grade.captured_at,
-                    size_bytes: entry.extent.size_bytes,
-                    ..bound
-                };
-                if has_room(&best, &contender) && self.test_entry(reader, near, key, (*entry, grade), contender)? {
+                let Some(mut contender) = self.describe_entry(reader, near, (*entry, grade), bound)? else { continue };
+                if !has_room(&best, &contender)
+                    || !self.may_matter_anywhere(&contender)
+                    || self.selected_keys.contains(&key)
+                {
+                    continue;
+                }
+                contender.slot_count = load_slot_cells(reader, near, (*entry, grade), &mut cells)?;
+                if has_room(&best, &contender) && self.test_entry(reader, near, *entry, contender, &cells)? {
                     best.push(Reverse((get_priority(&contender), key)));
                     if best.len() > self.max_count {
                         best.pop();
@@ -86,62 +175,55 @@ impl ContenderSearch<'_> {
                 }
             }
         }
-        Ok(best.into_iter().map(|Reverse((_, key))| key).collect())
+        Ok(ContenderKeys(best))
     }
 
-    /// Returns a time before which no entry of `buckets`, which are of `kind`, is a contender.
-    fn find_earliest_time<R>(
+    /// Narrows the `bound` of its bucket to one entry, apart from its slots. Returns `None` if a listed item replaces it.
+    fn describe_entry<R: RunReader>(
         &self,
-        reader: &BucketReader<R>,
-        kind: Option<KindId>,
-        buckets: &[NearBucket],
-    ) -> Timestamp {
-        let Some(definition) = reader.fleet.model.get_kind(kind) else { return Timestamp::MIN };
-        let buckets = buckets.iter().map(|near| &near.bucket);
-        let (importance, slot_count) = buckets.fold((0.0, 0), |(importance, count), bucket| {
-            (bucket.max_importance.max(importance), bucket.max_cell_count.max(count))
-        });
-        let may_matter = |captured_at| {
-            let cell_value = compute_cell_value(definition, importance, captured_at, self.now);
-            let slot_count = slot_count.into();
-            let bound = Contender {
-                kind,
-                cell_value,
-                slot_count,
-                captured_at,
-                size_bytes: 0,
-                source: None,
-                is_unconfirmed: false,
-            };
-            self.steps.may_change_ranking_anywhere(&bound) || self.steps.may_change_repeats(&bound, None)
-        };
-        // Each age is a quarter more than the previous one.
-        let ages_ms = std::iter::successors(Some(1000_i64), |age_ms| age_ms.checked_add(age_ms / 4));
-        let mut times = ages_ms.map(|age_ms| self.now.saturating_sub(age_ms));
-        times.find(|captured_at| !may_matter(*captured_at)).unwrap_or(Timestamp::MIN)
+        reader: &mut BucketReader<R>,
+        near: &NearBucket,
+        (Match { index, extent }, grade): (Match, EntryGrade),
+        bound: Contender,
+    ) -> Result<Option<Contender>, R::Error> {
+        let (status, captured_at) = (reader.find_status(near, index)?, grade.captured_at);
+        if status == CorrectionStatus::Superseded
+            && self.steps.is_replaced(reader.read_record::<EntryIdentity>(near, index)?.id_prefix, captured_at)
+        {
+            return Ok(None);
+        }
+        let (is_correction, is_distinct) =
+            (near.bucket.has_corrections, self.definition.is_some_and(|it| it.is_distinct));
+        let has_value =
+            status == CorrectionStatus::Uncorrected || (is_distinct && status == CorrectionStatus::Corrected);
+        Ok(Some(Contender {
+            membership: get_membership(self.definition, is_correction, status),
+            gain_rule: if is_distinct || is_correction { GainRule::DISTINCT } else { GainRule::REDUNDANT },
+            cell_value: if has_value { self.compute_value(grade.importance, captured_at) } else { 0.0 },
+            captured_at,
+            size_bytes: extent.size_bytes,
+            ..bound
+        }))
     }
 
-    /// Each further column is read only if the entry passes without it.
+    /// Each further column is read only if the entry passes without it. `cells` include those of its slots.
     fn test_entry<R: RunReader>(
         &self,
         reader: &mut BucketReader<R>,
         near: &NearBucket,
-        key: EntryKey,
-        (Match { index, extent }, grade): (Match, EntryGrade),
+        Match { index, extent }: Match,
         contender: Contender,
+        cells: &[Cell],
     ) -> Result<bool, R::Error> {
-        let may_change_ranking = |reader: &BucketReader<R>, contender: &Contender| {
-            let site = reader.sites.get_site(near.site_index);
-            self.steps.may_change_ranking(contender, site.rings.iter_cells(site.get_slot_bits(grade.cell_bits)))
-        };
-        if may_change_ranking(reader, &contender) && !self.selected_keys.contains(&key) {
+        if self.steps.may_change_ranking(&contender, cells.iter().copied()) {
             let source = Some(reader.read_record::<EntryIdentity>(near, index)?.alias.stream.source());
             let is_unconfirmed = reader.is_unconfirmed(near, index)?;
-            if may_change_ranking(reader, &Contender { source, is_unconfirmed, ..contender }) {
+            if self.steps.may_change_ranking(&Contender { source, is_unconfirmed, ..contender }, cells.iter().copied())
+            {
                 return Ok(true);
             }
         }
-        if !self.steps.may_change_repeats(&contender, None) || self.selected_keys.contains(&key) {
+        if !self.steps.may_change_repeats(&contender, None) {
             return Ok(false);
         }
         let outline = reader.read_outline(near, index)?;
@@ -149,4 +231,29 @@ impl ContenderSearch<'_> {
             Footprint { position: extent.position, radius_m: extent.get_radius_m(), outline: outline.as_ref() };
         Ok(self.steps.may_change_repeats(&contender, Some(footprint)) && !reader.is_unconfirmed(near, index)?)
     }
+}
+
+/// Replaces `cells` with those of the entry's slots, or for a wide disc with a few more. Returns their number.
+fn load_slot_cells<R: RunReader>(
+    reader: &mut BucketReader<R>,
+    near: &NearBucket,
+    (Match { index, extent }, grade): (Match, EntryGrade),
+    cells: &mut Vec<Cell>,
+) -> Result<u32, R::Error> {
+    let (site, area) = (near.site, reader.run_query.area);
+    cells.clear();
+    if !site.is_wide {
+        cells.extend(site.rings.iter_cells(site.get_slot_bits(grade.cell_bits)));
+    } else if let Some(outline) = reader.read_outline(near, index)? {
+        let covered = reader.compute_wide_cells(extent, Some(&outline));
+        cells.extend(covered.iter().filter(|cell| area.region().contains(*cell)));
+    } else {
+        let may_cover = site.build_disc_test(extent, site.tolerance_m);
+        cells.extend(site.get_near_cells(near.get_reach_m()).iter().filter(|it| may_cover(it)).map(|it| it.cell));
+    }
+    let is_exact = near.bucket.has_outlines && !cells.is_empty();
+    if site.is_wide && !is_exact && !site.covers_region(extent, near.bucket.has_outlines) {
+        cells.push(Cell::from_position(extent.position, area.resolution()));
+    }
+    Ok(cells.len() as u32)
 }

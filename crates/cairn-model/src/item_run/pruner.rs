@@ -4,21 +4,29 @@
 //! adds the entries that could change that ranking, and ranks again, until there are none. The other matches count only in
 //! totals. Every test errs towards selecting an entry, and only the ranking decides what an answer lists.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use rustc_hash::FxHashSet;
 
-use super::buckets::{BucketReader, NearBucket, RunQuery, RunReader};
-use super::contenders::ContenderSearch;
-use super::depth_map::DepthMap;
-use super::essentials::{EntryKey, Essentials, compute_uncovering_value};
-use super::{EntryExtent, EntryGrade, EntryIdentity};
+use super::buckets::{BucketReader, NearBucket, RunReader};
+use super::contenders::{BucketBounds, ContenderKeys, ContenderSearch, get_membership};
+use super::essentials::{EntryKey, Essentials, Layer};
+use super::period::{find_period_ends, list_future_entries};
+use super::query::RunQuery;
+use super::survey::{KindSurvey, MatchAmount, RunSurvey};
+use super::{EntryExtent, EntryGrade, EntryIdentity, compute_cell_value};
+use crate::Timestamp;
 use crate::footprint::{Footprint, Outline};
 use crate::grid::Position;
 use crate::item::Item;
-use crate::ranking::{OmittedAmount, Steps};
-use crate::value::KindId;
+use crate::ranking::{CorrectionStatus, Membership, OmittedAmount, Steps};
+use crate::value::{Kind, KindId};
 
 /// The first round adds at most this many contenders, and twice the limit more. Each further one adds twice as many.
 const MIN_CONTENDER_COUNT: usize = 2048;
+/// The shards of a search for contenders take turns at this many buckets, because the newest cost most.
+const SHARD_STRIDE: usize = 64;
 
 pub struct SelectedItem {
     pub item: Item,
@@ -36,123 +44,227 @@ impl SelectedItem {
 #[derive(Default)]
 pub struct EssentialItems {
     pub items: Vec<SelectedItem>,
-    /// The sample points of `covered_share` that confirmed entries cover, selected or not. Empty for a kind of scans.
+    /// Sample points of `covered_share`. With the footprints of `items`, they are all that count.
     pub covered_positions: Vec<Position>,
 }
 
 /// Takes the entries of one kind, so that several can work at the same time.
-pub struct Pruner<'a, R> {
+pub struct Pruner<'a> {
     run_query: &'a RunQuery<'a>,
-    reader: BucketReader<'a, R>,
     /// `None` stands for all kinds that the manifest lacks.
     pub kind: Option<KindId>,
+    definition: Option<&'a Kind>,
     /// Those with a match.
-    buckets: Vec<NearBucket>,
+    buckets: Vec<&'a NearBucket<'a>>,
+    /// By class.
+    bounds: [BucketBounds; BucketBounds::CLASS_COUNT],
+    /// The indexes of the buckets of each run, with their latest capture.
+    segments: Vec<(Range<usize>, Timestamp)>,
     selected_keys: FxHashSet<EntryKey>,
     /// The matches that are not selected.
     pub omitted: OmittedAmount,
     max_contender_count: usize,
-    /// The last call of [`Self::select_contenders`] has selected all that there were.
-    has_all_contenders: bool,
+    /// The last round has selected all contenders that there were, and none that has repeats of its own.
+    is_settled: bool,
 }
 
-impl<'a, R: RunReader> Pruner<'a, R> {
-    pub fn new(run_query: &'a RunQuery<'a>, kind: Option<KindId>, reader: R) -> Self {
+impl<'a> Pruner<'a> {
+    /// Returns one for each kind of `surveys`, which are in the order of [`RunQuery::list_runs`].
+    pub fn create_all(run_query: &'a RunQuery<'a>, surveys: &'a [RunSurvey<'a>]) -> Vec<Self> {
+        let mut pruners = BTreeMap::new();
+        for survey in surveys.iter().flat_map(|survey| &survey.kinds).filter(|survey| !survey.buckets.is_empty()) {
+            pruners.entry(survey.kind).or_insert_with(|| Self::new(run_query, survey.kind)).add_survey(survey);
+        }
+        pruners.into_values().collect()
+    }
+
+    fn new(run_query: &'a RunQuery<'a>, kind: Option<KindId>) -> Self {
         let limit = run_query.query.limit.unwrap_or(usize::MAX);
         Self {
             run_query,
-            reader: BucketReader::new(run_query, reader),
             kind,
+            definition: run_query.fleet.model.get_kind(kind),
             buckets: Vec::new(),
+            bounds: Default::default(),
+            segments: Vec::new(),
             selected_keys: FxHashSet::default(),
             omitted: OmittedAmount::default(),
             max_contender_count: limit.saturating_mul(2).saturating_add(MIN_CONTENDER_COUNT),
-            has_all_contenders: false,
+            is_settled: false,
         }
     }
 
-    /// Call it once, first.
-    pub fn select_essentials(&mut self) -> Result<EssentialItems, R::Error> {
-        let run_query @ &RunQuery { area, fleet, now, .. } = self.run_query;
-        let (mut essentials, mut near_buckets, mut matches) = (None, Vec::new(), Vec::new());
-        for run_index in run_query.list_runs() {
-            self.reader.load_buckets(run_index, self.kind, &mut near_buckets)?;
-            for near in &near_buckets {
-                let has_match = if let Some(kind) = fleet.model.get_kind(self.kind) {
-                    let create_essentials = || {
-                        if kind.is_distinct {
-                            return Essentials::for_distinct_kind(kind, now, run_query.get_sample_positions());
-                        }
-                        let origin = self.reader.sites.get_site(near.site_index).centre;
-                        Essentials::for_scans(kind, now, DepthMap::new(Some(area.shape()), origin, area.resolution()))
-                    };
-                    let essentials = essentials.get_or_insert_with(create_essentials);
-                    essentials.add_bucket(&mut self.reader, near, self.buckets.len() as u32)?
-                } else {
-                    self.reader.load_matches(near, &mut matches)?;
-                    self.omitted.item_count += matches.len();
-                    self.omitted.size_bytes += matches.iter().map(|it| u64::from(it.extent.size_bytes)).sum::<u64>();
-                    !matches.is_empty()
-                };
-                self.buckets.extend(has_match.then_some(near));
+    fn add_survey(&mut self, survey: &'a KindSurvey<'a>) {
+        self.buckets.extend(&survey.buckets);
+        self.segments.push((self.buckets.len() - survey.buckets.len()..self.buckets.len(), survey.newest_at));
+        self.bounds.iter_mut().zip(survey.bounds).for_each(|(bounds, other)| bounds.merge(other));
+        for (amount, is_correction) in survey.amounts.into_iter().zip([false, true]) {
+            self.count_matches(amount, is_correction, CorrectionStatus::Uncorrected);
+        }
+        let corrections = self.run_query.corrections.get();
+        for &(id_prefix, size_bytes, is_correction) in &survey.predecessors {
+            let status = corrections.map_or(CorrectionStatus::Uncorrected, |graph| graph.get_status(id_prefix));
+            self.count_matches(MatchAmount { item_count: 1, size_bytes: size_bytes.into() }, is_correction, status);
+        }
+    }
+
+    fn count_matches(&mut self, amount: MatchAmount, is_correction: bool, status: CorrectionStatus) {
+        self.omitted.item_count += amount.item_count;
+        self.omitted.size_bytes += amount.size_bytes;
+        if get_membership(self.definition, is_correction, status) == Membership::Required {
+            self.count_as_required(amount);
+        }
+    }
+
+    fn has_links(&self) -> bool {
+        self.bounds.iter().enumerate().any(|(class, bounds)| BucketBounds::has_links(class) && !bounds.is_empty())
+    }
+
+    fn list_future_entries<R: RunReader>(&self, reader: &mut BucketReader<R>) -> Result<Vec<EntryKey>, R::Error> {
+        let segments = self.segments.iter().filter(|(_, newest_at)| *newest_at > self.run_query.now);
+        list_future_entries(
+            reader,
+            segments.flat_map(|(indexes, _)| indexes.clone()).map(|index| (index, self.buckets[index])),
+        )
+    }
+
+    fn count_as_required(&mut self, amount: MatchAmount) {
+        self.omitted.required_count += amount.item_count;
+        self.omitted.required_bytes += amount.size_bytes;
+    }
+
+    /// Call it at most once, first.
+    pub fn select_essentials<R: RunReader>(
+        &mut self,
+        reader: &mut BucketReader<R>,
+    ) -> Result<EssentialItems, R::Error> {
+        let Some(kind) = self.definition else { return Ok(EssentialItems::default()) };
+        let (mut keys, mut covered_positions) = (self.list_future_entries(reader)?, Vec::new());
+        let has_superseded = kind.is_distinct && self.has_links();
+        for layer in [Layer::Current].into_iter().chain(has_superseded.then_some(Layer::Superseded)) {
+            let buckets = self.buckets.iter().copied().enumerate();
+            let buckets = buckets.filter(|(_, near)| layer == Layer::Current || near.bucket.has_predecessors);
+            let mut essentials = Essentials::new(self.run_query, kind, layer);
+            buckets.clone().try_for_each(|(index, near)| essentials.add_bucket(reader, near, index as u32))?;
+            let is_in_layer = |status| layer.contains(kind, status);
+            keys.extend(find_period_ends(reader, buckets.clone(), is_in_layer)?);
+            if !kind.is_distinct && self.has_links() {
+                // A default answer lists these although they are hidden.
+                let corrections = buckets.filter(|(_, near)| near.bucket.has_corrections);
+                keys.extend(find_period_ends(reader, corrections, is_in_layer)?);
             }
+            let essential = essentials.into_keys();
+            keys.extend(essential.keys);
+            covered_positions.extend(essential.covered_positions);
+            self.omitted.uncovering_value += essential.uncovering_value;
+            self.count_as_required(essential.overflow);
         }
-        let Some(essentials) = essentials else { return Ok(EssentialItems::default()) };
-        self.omitted = essentials.amount;
-        let covered_positions = essentials.list_covered_positions();
-        Ok(EssentialItems { items: self.select_entries(essentials.into_keys(&self.reader.sites))?, covered_positions })
+        Ok(EssentialItems { items: self.select_entries(reader, keys)?, covered_positions })
     }
 
-    /// `steps` are those of a ranking of all that is selected so far. It is final if no kind has a contender.
-    /// `is_unchanged` says that it has the items and values of the previous call's.
-    pub fn select_contenders(&mut self, steps: &Steps, is_unchanged: bool) -> Result<Vec<SelectedItem>, R::Error> {
-        // The new candidates of a distinct kind have repeats of their own.
-        if is_unchanged && self.has_all_contenders && !self.run_query.fleet.model.is_distinct(self.kind) {
-            return Ok(Vec::new());
-        }
-        let max_count = self.max_contender_count;
-        let search = ContenderSearch { steps, selected_keys: &self.selected_keys, now: self.run_query.now, max_count };
-        let keys = search.find_keys(&mut self.reader, &self.buckets)?;
-        self.has_all_contenders = keys.len() < max_count;
-        if !self.has_all_contenders {
-            self.max_contender_count = max_count.saturating_mul(2);
-        }
-        self.select_entries(keys)
+    /// Selects the entries that may be the newest valid one of a cell of the region, among those without a correction.
+    pub fn select_newest<R: RunReader>(&mut self, reader: &mut BucketReader<R>) -> Result<Vec<SelectedItem>, R::Error> {
+        let Some(kind) = self.definition else { return Ok(Vec::new()) };
+        let mut essentials = Essentials::new(self.run_query, kind, Layer::Newest);
+        self.buckets.iter().zip(0..).try_for_each(|(near, index)| essentials.add_bucket(reader, near, index))?;
+        let mut keys = self.list_future_entries(reader)?;
+        keys.extend(essentials.into_keys().keys);
+        self.select_entries(reader, keys)
     }
 
-    fn select_entries(&mut self, mut keys: Vec<EntryKey>) -> Result<Vec<SelectedItem>, R::Error> {
+    /// `is_unchanged` says that the steps have [the thresholds](Steps::has_same_thresholds) of the previous round's.
+    pub fn may_have_contenders(&self, is_unchanged: bool) -> bool {
+        !(is_unchanged && self.is_settled)
+    }
+
+    /// Searches one of `shard_count` parts of the buckets. `steps` are those of a ranking of all that is selected so far. It
+    /// is final if no kind has a contender.
+    pub fn find_contenders<R: RunReader>(
+        &self,
+        reader: &mut BucketReader<R>,
+        steps: &Steps,
+        (shard_index, shard_count): (usize, usize),
+    ) -> Result<ContenderKeys, R::Error> {
+        let &Self { run_query: &RunQuery { now, .. }, kind, definition, max_contender_count: max_count, .. } = self;
+        let search = ContenderSearch { steps, selected_keys: &self.selected_keys, kind, definition, now, max_count };
+        let earliest_times = std::array::from_fn(|class| search.find_earliest_time(class, self.bounds[class]));
+        let earliest_at = earliest_times.into_iter().min();
+        let segments = self.segments.iter().filter(|(_, newest_at)| Some(*newest_at) >= earliest_at);
+        let indexes = segments.flat_map(|(indexes, _)| indexes.clone());
+        let indexes = indexes.filter(|index| index / SHARD_STRIDE % shard_count == shard_index);
+        search.find_keys(reader, indexes.map(|index| (index, self.buckets[index])), earliest_times)
+    }
+
+    /// Selects the most valuable contenders of all shards.
+    pub fn select_contenders<R: RunReader>(
+        &mut self,
+        reader: &mut BucketReader<R>,
+        shards: Vec<ContenderKeys>,
+    ) -> Result<Vec<SelectedItem>, R::Error> {
+        let mut contenders = Vec::from_iter(shards.into_iter().flat_map(|shard| shard.0));
+        let has_all = contenders.len() < self.max_contender_count;
+        if !has_all {
+            contenders.sort_unstable();
+            contenders.truncate(self.max_contender_count);
+            self.max_contender_count = self.max_contender_count.saturating_mul(2);
+        }
+        let items = self.select_entries(reader, contenders.into_iter().map(|contender| contender.0.1).collect())?;
+        let is_distinct = self.definition.is_some_and(|kind| kind.is_distinct);
+        self.is_settled = has_all && items.iter().all(|selected| !is_distinct && !selected.item.is_correction);
+        Ok(items)
+    }
+
+    /// It skips those that are selected already.
+    fn select_entries<R: RunReader>(
+        &mut self,
+        reader: &mut BucketReader<R>,
+        mut keys: Vec<EntryKey>,
+    ) -> Result<Vec<SelectedItem>, R::Error> {
         // In this order, each page is read once.
         keys.sort_unstable();
-        keys.dedup();
-        self.selected_keys.extend(&keys);
-        keys.into_iter().map(|key| self.select_entry(key)).collect()
+        keys.retain(|key| self.selected_keys.insert(*key));
+        keys.into_iter().map(|key| self.select_entry(reader, key)).collect()
     }
 
-    fn select_entry(&mut self, (bucket_index, index): EntryKey) -> Result<SelectedItem, R::Error> {
-        let (&RunQuery { fleet, now, .. }, reader) = (self.run_query, &mut self.reader);
-        let near = &self.buckets[bucket_index as usize];
+    fn select_entry<R: RunReader>(
+        &mut self,
+        reader: &mut BucketReader<R>,
+        (bucket_index, index): EntryKey,
+    ) -> Result<SelectedItem, R::Error> {
+        let (&RunQuery { area, fleet, now, .. }, near) = (self.run_query, self.buckets[bucket_index as usize]);
         let extent: EntryExtent = reader.read_record(near, index)?;
-        let grade: EntryGrade = reader.read_record(near, index)?;
+        let EntryGrade { captured_at, importance, cell_bits } = reader.read_record(near, index)?;
         let EntryIdentity { alias, id_prefix, arrival } = reader.read_record(near, index)?;
-        let (outline, site) = (reader.read_outline(near, index)?, reader.sites.get_site(near.site_index));
-        let OmittedAmount { item_count, size_bytes, uncovering_value } = &mut self.omitted;
-        *item_count -= 1;
-        *size_bytes -= u64::from(extent.size_bytes);
-        if let Some(kind) = fleet.model.get_kind(self.kind)
+        let (outline, is_correction) = (reader.read_outline(near, index)?, near.bucket.has_corrections);
+        let cells = if near.site.is_wide {
+            reader.compute_wide_cells(extent, outline.as_ref())
+        } else {
+            near.site.rings.decode_cells(cell_bits)
+        };
+        let (omitted, size_bytes) = (&mut self.omitted, u64::from(extent.size_bytes));
+        omitted.item_count -= 1;
+        omitted.size_bytes -= size_bytes;
+        if get_membership(self.definition, is_correction, reader.find_status(near, index)?) == Membership::Required {
+            omitted.required_count -= 1;
+            omitted.required_bytes -= size_bytes;
+        }
+        if let Some(kind) = self.definition.filter(|kind| kind.is_distinct && captured_at <= now)
+            && !cells.overlaps(area.region())
             && !fleet.retractions.is_unconfirmed(id_prefix, alias.stream)
         {
-            *uncovering_value = (*uncovering_value - compute_uncovering_value(kind, site, grade, now)).max(0.0);
+            let value = compute_cell_value(kind, importance, captured_at, now);
+            omitted.uncovering_value = (omitted.uncovering_value - value).max(0.0);
         }
         let item = Item {
             alias,
             id_prefix,
-            captured_at: grade.captured_at,
+            captured_at,
             kind: self.kind,
-            is_correction: false,
-            importance: grade.importance,
+            is_correction,
+            importance,
             size_bytes: extent.size_bytes,
             position: extent.position,
-            cells: site.rings.decode_cells(grade.cell_bits),
+            cells,
             radius_m: extent.get_radius_m() as f32,
             outline: None,
         };

@@ -9,6 +9,7 @@ use crate::grid::{Cell, Coverage, iter_bits};
 const RING_COUNT: u32 = 3;
 
 /// Ascending, so that stored bits do not depend on the order in which the library walks the rings.
+#[derive(Default)]
 pub struct CellRings(Vec<Cell>);
 
 impl CellRings {

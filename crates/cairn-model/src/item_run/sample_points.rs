@@ -29,11 +29,11 @@ impl<'a> UncoveredPoints<'a> {
 
     /// Returns whether an uncovered point may lie within `reach_m` of the centre of `site`. It must precede the other
     /// methods' calls for footprints within that distance.
-    pub fn load_near_points(&mut self, site: &Site, site_index: u32, reach_m: f64) -> bool {
-        if self.by_site.len() <= site_index as usize {
-            self.by_site.resize_with(site_index as usize + 1, NearPoints::default);
+    pub fn load_near_points(&mut self, site: &Site, reach_m: f64) -> bool {
+        if self.by_site.len() <= site.index as usize {
+            self.by_site.resize_with(site.index as usize + 1, NearPoints::default);
         }
-        let (near, reach_m) = (&mut self.by_site[site_index as usize], reach_m + site.tolerance_m);
+        let (near, reach_m) = (&mut self.by_site[site.index as usize], reach_m + site.tolerance_m);
         if near.reach_m < reach_m {
             // The next buckets of the site have slightly larger footprints.
             near.reach_m = 1.1 * reach_m;
@@ -55,28 +55,23 @@ impl<'a> UncoveredPoints<'a> {
     }
 
     /// Returns the uncovered points that may lie in the disc, with their squared distances.
-    fn iter_points_in(
-        &self,
-        site: &Site,
-        site_index: u32,
-        (position, radius_m): (Position, f64),
-    ) -> impl Iterator<Item = (usize, f32)> {
+    fn iter_points_in(&self, site: &Site, (position, radius_m): (Position, f64)) -> impl Iterator<Item = (usize, f32)> {
         let Coord { x, y } = site.map.project_position(position);
         let max_squared_distance = (radius_m + site.tolerance_m).powi(2) as f32;
-        (self.by_site[site_index as usize].points.iter())
+        (self.by_site[site.index as usize].points.iter())
             .map(move |(index, point)| (*index as usize, compute_squared_distance(*point, [x as f32, y as f32])))
             .filter(move |(index, distance)| *distance <= max_squared_distance && !self.is_covered[*index])
     }
 
-    pub fn may_cover_point(&self, site: &Site, site_index: u32, disc: (Position, f64)) -> bool {
-        self.iter_points_in(site, site_index, disc).next().is_some()
+    pub fn may_cover_point(&self, site: &Site, disc: (Position, f64)) -> bool {
+        self.iter_points_in(site, disc).next().is_some()
     }
 
     /// Marks the points that certainly lie in the footprint, which is `shape` within `disc`, or else `disc`. Returns whether
     /// it is undecided for another.
-    pub fn cover_points(&mut self, site: &Site, site_index: u32, disc: (Position, f64), shape: Option<&Shape>) -> bool {
+    pub fn cover_points(&mut self, site: &Site, disc: (Position, f64), shape: Option<&Shape>) -> bool {
         let (position, radius_m) = disc;
-        let points: Vec<_> = self.iter_points_in(site, site_index, disc).collect();
+        let points: Vec<_> = self.iter_points_in(site, disc).collect();
         let Some(shape) = shape else {
             let min_squared_distance = (radius_m - site.tolerance_m).max(0.0).powi(2) as f32;
             points.iter().for_each(|(index, distance)| self.is_covered[*index] = *distance < min_squared_distance);

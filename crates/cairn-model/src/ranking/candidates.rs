@@ -3,10 +3,11 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::corrections::{Correction, Replacements};
+use super::corrections::{Correction, CorrectionGraph, CorrectionStatus};
 use super::repeats::{Extent, find_repeats};
 use super::slots::SlotWord;
 use super::steps::Contender;
@@ -20,7 +21,7 @@ use crate::item::Item;
 use crate::query_area::{QueryArea, RESERVED_ITEM_COUNT};
 use crate::shape::cover::{GroundSample, StackedFootprint, mark_visible};
 use crate::shape::{Figures, Shape};
-use crate::value::{GainRule, Kind, KindId};
+use crate::value::{GainRule, Kind, KindId, ValueModel};
 
 /// The only observation of a cell adds value however old it is, so decay must not underflow to zero.
 pub fn prevent_underflow(kind: &Kind, cell_value: f64) -> f64 {
@@ -89,8 +90,31 @@ impl Candidate {
     }
 
     pub fn to_contender(&self) -> Contender {
-        let &Self { kind, cell_value, slot_count, captured_at, size_bytes, source, is_unconfirmed, .. } = self;
-        Contender { kind, cell_value, slot_count, captured_at, size_bytes, source: Some(source), is_unconfirmed }
+        let &Self { kind, membership, gain_rule, cell_value, slot_count, captured_at, size_bytes, .. } = self;
+        let (source, is_unconfirmed) = (Some(self.source), self.is_unconfirmed);
+        Contender {
+            kind,
+            membership,
+            gain_rule,
+            cell_value,
+            slot_count,
+            captured_at,
+            size_bytes,
+            source,
+            is_unconfirmed,
+        }
+    }
+
+    /// `is_held` is false for a pending item.
+    fn apply_status(&mut self, status: CorrectionStatus, is_held: bool, model: &ValueModel) {
+        let is_scan = self.kind.is_some() && !model.is_distinct(self.kind);
+        self.is_corrected_scan = is_held && is_scan && status != CorrectionStatus::Uncorrected;
+        if status == CorrectionStatus::Superseded {
+            self.membership = Membership::Superseded;
+        } else if self.is_corrected_scan {
+            self.membership = Membership::Required;
+            self.scale_value(0.0);
+        }
     }
 
     fn scale_value(&mut self, factor: f64) {
@@ -140,10 +164,11 @@ struct Ground<'a> {
 }
 
 /// The indexes in [`Candidates::entries`] of the maxima.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Maxima(Vec<usize>);
 
 /// The result of [`find_repeats`] for [`Candidates::entries`].
+#[derive(Default)]
 pub struct Repeats(Vec<(usize, f64)>);
 
 /// Takes items one at a time, so that a caller need not keep them. Each addition takes the next index, from 0.
@@ -165,6 +190,7 @@ pub struct Candidates<'a> {
     /// The number of different [`SlotWord::index`] values in use.
     word_count: u32,
     slots_by_tile: FxHashMap<(Tile, Option<KindId>), TileSlots>,
+    pub(super) corrections: Arc<CorrectionGraph>,
     omissions: Omissions,
     /// Each with its index in [`Ground::figures`].
     covered_points: Vec<(KindId, u32)>,
@@ -196,15 +222,23 @@ impl<'a> Candidates<'a> {
             words: Vec::new(),
             word_count: 0,
             slots_by_tile: FxHashMap::default(),
+            corrections: Arc::default(),
             omissions: Omissions::default(),
             covered_points: Vec::new(),
         }
+    }
+
+    /// For a caller that knows the corrections of all matches before it adds the first. It need not add every successor.
+    #[must_use]
+    pub fn with_corrections(self, corrections: Arc<CorrectionGraph>) -> Self {
+        Self { corrections, ..self }
     }
 
     /// Adds an item whose payload is held and whose footprint matches the queried ground, once per id. If it covers no
     /// cell of the region, it is ranked by the cell of its position. A filtered or retracted item only takes an index.
     pub fn add_item(&mut self, item: &Item, footprint: Footprint) {
         let Some(mut candidate) = self.build_candidate(item, footprint) else { return };
+        candidate.apply_status(self.corrections.get_status(item.id_prefix), true, &self.fleet.model);
         if let Some(Ground { figures, .. }) = &mut self.ground {
             candidate.figure_index = match footprint.outline {
                 Some(outline) => figures.add_shape(&outline.to_shape()),
@@ -226,7 +260,9 @@ impl<'a> Candidates<'a> {
         let word_length = self.words.len();
         let candidate = self.build_candidate(item, footprint);
         self.words.truncate(word_length);
-        self.pending.extend(candidate.map(|candidate| Candidate { word_range: 0..0, ..candidate }));
+        let Some(mut candidate) = candidate else { return };
+        candidate.apply_status(self.corrections.get_status(item.id_prefix), false, &self.fleet.model);
+        self.pending.push(Candidate { word_range: 0..0, ..candidate });
     }
 
     /// Sets the totals of the matches that are not added. The ranking is right only if [`super::Steps`] rules all of them out.
@@ -244,15 +280,18 @@ impl<'a> Candidates<'a> {
         }
     }
 
-    /// Returns the totals of the omitted items that an answer without limits would list, by kind.
-    fn iter_listable_omissions(&self, lists_all: bool) -> impl Iterator<Item = (usize, &super::OmittedAmount)> {
-        let by_kind = self.omissions.by_kind.iter().enumerate();
-        by_kind.filter(move |(index, _)| lists_all || self.fleet.model.kinds[*index].is_distinct)
+    /// Returns by kind how many omitted items an answer without limits would list.
+    fn iter_listable_omissions(&self) -> impl Iterator<Item = usize> {
+        let lists_all = self.query.selection == Selection::All;
+        self.omissions
+            .by_kind
+            .iter()
+            .map(move |amount| if lists_all { amount.item_count } else { amount.required_count })
     }
 
     /// Returns the number and the size of the required candidates, omitted ones included.
     pub(super) fn sum_required(&self) -> (usize, u64) {
-        let omitted = self.iter_listable_omissions(false).map(|(_, amount)| (amount.item_count, amount.size_bytes));
+        let omitted = self.omissions.by_kind.iter().map(|amount| (amount.required_count, amount.required_bytes));
         let amounts = self.iter_required().map(|entry| (1, entry.size_bytes.into())).chain(omitted);
         amounts.fold((0, 0), |(count, bytes), amount| (count + amount.0, bytes + amount.1))
     }
@@ -260,8 +299,7 @@ impl<'a> Candidates<'a> {
     /// Returns whether an answer without limits would list an omitted item.
     pub(super) fn omits_listable_items(&self) -> bool {
         let lists_all = self.query.selection == Selection::All;
-        (lists_all && self.omissions.unknown_kind_count > 0)
-            || self.iter_listable_omissions(lists_all).any(|(_, amount)| amount.item_count > 0)
+        (lists_all && self.omissions.unknown_kind_count > 0) || self.iter_listable_omissions().any(|count| count > 0)
     }
 
     pub fn skip_index(&mut self) {
@@ -363,32 +401,12 @@ impl<'a> Candidates<'a> {
         std::hint::black_box(candidates.fold(0, |checksum, candidate| checksum ^ read_sample(candidate)));
     }
 
-    /// Marks the superseded candidates, and drops the headers whose payloads are held.
     fn apply_corrections(&mut self, corrections: &[Correction]) {
-        if !self.pending.is_empty() {
-            let held: FxHashSet<_> = self.entries.iter().map(|entry| entry.id_prefix).collect();
-            self.pending.retain(|entry| !held.contains(&entry.id_prefix));
-        }
-        if corrections.is_empty() {
-            return;
-        }
-        let mut replacements = Replacements::new(corrections);
-        // A default answer lists no item of an unknown kind, so that cannot stand in for its predecessors.
-        self.entries
-            .iter()
-            .filter(|entry| !entry.is_in_future && entry.kind.is_some())
-            .for_each(|entry| replacements.add_successor(entry.id_prefix));
-        for entry in self.entries.iter_mut().chain(&mut self.pending) {
-            if replacements.is_replaced(entry.id_prefix) {
-                entry.membership = Membership::Superseded;
-            }
-        }
-        let corrected_ids: FxHashSet<_> = corrections.iter().map(|correction| correction.predecessor).collect();
-        for entry in self.entries.iter_mut().filter(|entry| corrected_ids.contains(&entry.id_prefix)) {
-            entry.is_corrected_scan = entry.kind.is_some() && !self.fleet.model.is_distinct(entry.kind);
-            if entry.is_corrected_scan && entry.membership != Membership::Superseded {
-                entry.membership = Membership::Required;
-                entry.scale_value(0.0);
+        let held = self.entries.iter().filter(|entry| !entry.is_in_future && entry.kind.is_some());
+        self.corrections = Arc::new(CorrectionGraph::new(corrections, held.map(|entry| entry.id_prefix)));
+        for (candidates, is_held) in [(&mut self.entries, true), (&mut self.pending, false)] {
+            for candidate in candidates {
+                candidate.apply_status(self.corrections.get_status(candidate.id_prefix), is_held, &self.fleet.model);
             }
         }
     }
@@ -401,14 +419,19 @@ impl<'a> Candidates<'a> {
     /// Sets each candidate's `membership` and final value. `maxima` and `repeats` precede the corrections, so each is found
     /// again if one of its candidates is corrected.
     pub(super) fn assign_memberships(&mut self, corrections: &[Correction], mut maxima: Maxima, mut repeats: Repeats) {
-        self.apply_corrections(corrections);
-        let superseded = self.entries.iter().filter(|entry| entry.membership == Membership::Superseded);
-        let mut superseded = superseded.take(if corrections.is_empty() { 0 } else { usize::MAX });
-        if !corrections.is_empty() && self.entries.iter().any(|entry| entry.is_corrected_scan) {
-            maxima = self.find_maxima();
+        if !self.pending.is_empty() {
+            let held: FxHashSet<_> = self.entries.iter().map(|entry| entry.id_prefix).collect();
+            self.pending.retain(|entry| !held.contains(&entry.id_prefix));
         }
-        if superseded.any(|entry| entry.gain_rule == GainRule::DISTINCT) {
-            repeats = self.find_repeats();
+        if !corrections.is_empty() {
+            self.apply_corrections(corrections);
+            if self.entries.iter().any(|entry| entry.is_corrected_scan) {
+                maxima = self.find_maxima();
+            }
+            let is_changed = |entry: &Candidate| entry.is_corrected_scan || entry.membership == Membership::Superseded;
+            if self.entries.iter().any(|entry| entry.gain_rule == GainRule::DISTINCT && is_changed(entry)) {
+                repeats = self.find_repeats();
+            }
         }
         maxima.0.into_iter().for_each(|index| self.entries[index].membership = Membership::Required);
         let pending_repeats = find_repeats(&self.pending, &self.extents);
@@ -505,8 +528,10 @@ impl<'a> Candidates<'a> {
                 coverage.oldest_at = Some(coverage.oldest_at.unwrap_or(Timestamp::MAX).min(entry.captured_at));
             }
         }
-        self.iter_listable_omissions(lists_all)
-            .for_each(|(index, amount)| by_kind[index].item_count += amount.item_count);
+        by_kind
+            .iter_mut()
+            .zip(self.iter_listable_omissions())
+            .for_each(|(coverage, count)| coverage.item_count += count);
         let pending = self.pending.iter().filter(|entry| lists_all || entry.membership != Membership::Superseded);
         pending.filter_map(|entry| entry.kind).for_each(|kind| by_kind[usize::from(kind.0)].pending_count += 1);
         if let Some(Ground { shape, figures }) = self.ground.as_ref().filter(|_| !self.entries.is_empty()) {

@@ -1,20 +1,21 @@
 //! A finished ranking as a test of the items that it has not seen: could adding one of them change it?
 //!
-//! Such an item is no correction, has none and is not dated in the future. If it is a scan, it is redundant. It changes the
-//! ranking only if it would be listed at some step, takes part in a listed item's repeats, or claims part of a source's quota.
+//! Such an item is not dated in the future, and is no maximum among the scans. It changes the ranking only
+//! if it would be listed at some step, takes part in a listed item's repeats, or claims part of a source's quota.
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::candidates::{Candidate, Candidates, Membership};
+use super::corrections::Replacements;
 use super::quotas::SourceQuotas;
 use super::repeats::Extent;
-use super::{Members, Ranking, Selection};
+use super::{Members, RankedItem, Ranking, Selection};
 use crate::Timestamp;
 use crate::fleet::NodeId;
 use crate::footprint::Footprint;
 use crate::grid::{Cell, Tile, iter_bits};
-use crate::value::{GainRule, KindId, KindSet, MAX_KIND_COUNT};
+use crate::value::{GainRule, KindId, MAX_KIND_COUNT};
 
 /// Gains that are summed in another order differ by less than this share.
 const ROUNDING_SHARE: f64 = 1e-12;
@@ -23,6 +24,9 @@ const ROUNDING_SHARE: f64 = 1e-12;
 #[derive(Clone, Copy)]
 pub struct Contender {
     pub kind: Option<KindId>,
+    /// The bounds of items that differ in these two have [`Membership::Required`] and [`GainRule::DISTINCT`].
+    pub membership: Membership,
+    pub gain_rule: GainRule,
     pub cell_value: f64,
     pub slot_count: u32,
     pub captured_at: Timestamp,
@@ -37,6 +41,10 @@ impl Contender {
     pub fn get_own_value(&self) -> f64 {
         f64::from(self.slot_count) * self.cell_value
     }
+
+    fn can_repeat(&self) -> bool {
+        self.gain_rule == GainRule::DISTINCT && self.membership != Membership::Superseded && !self.is_unconfirmed
+    }
 }
 
 /// The parts of a ranking, from its last.
@@ -50,6 +58,7 @@ enum Stage {
 }
 
 /// A position in the ranking at which another item could be listed.
+#[derive(PartialEq)]
 struct Step {
     /// These three are of the item that is listed there. `value` is its gain in [`Stage::Greedy`], and else its own value.
     stage: Stage,
@@ -63,6 +72,14 @@ impl Step {
     fn get_min_gain(&self) -> f64 {
         if self.stage == Stage::Greedy { self.value * (1.0 - ROUNDING_SHARE) } else { 0.0 }
     }
+}
+
+/// What the value of a contender decides without its slots.
+enum Outlook<'a> {
+    Unlisted,
+    Listable,
+    /// It is listed if its gain suffices at one of these steps.
+    Competing(&'a [Step]),
 }
 
 /// The least value and the earliest time of some distinct candidates that could be listed. Their repeats depend only on the
@@ -88,7 +105,9 @@ impl RepeatBounds {
 
 pub struct Steps {
     steps: Vec<Step>,
-    distinct_kinds: KindSet,
+    listed_indexes: Vec<usize>,
+    /// Empty unless a superseded item could be listed.
+    replacements: Replacements,
     do_redundant_compete: bool,
     lists_all: bool,
     max_bytes: u64,
@@ -107,12 +126,14 @@ pub struct Steps {
 }
 
 impl Steps {
-    /// `members` was made from a clone of `candidates`, and `ranking` from `members`.
+    /// `members` was made from a clone of `candidates`, which had [their corrections](Candidates::with_corrections), and
+    /// `ranking` from `members`.
     pub fn new(candidates: &Candidates, members: &Members, ranking: &Ranking) -> Self {
         let query = candidates.query;
         let mut steps = Self {
             steps: Vec::with_capacity(ranking.items.len() + 1),
-            distinct_kinds: candidates.fleet.model.get_distinct_kinds(),
+            listed_indexes: ranking.items.iter().map(|ranked| ranked.index).collect(),
+            replacements: Replacements::default(),
             do_redundant_compete: !members.do_required_fit,
             lists_all: query.selection == Selection::All,
             max_bytes: query.max_bytes.unwrap_or(u64::MAX),
@@ -124,11 +145,10 @@ impl Steps {
             kind_bounds: [RepeatBounds::NONE; MAX_KIND_COUNT],
         };
         steps.replay_ranking(members, ranking);
-        for (entry, member) in candidates.entries.iter().zip(&members.candidates.entries) {
-            let has_repeats =
-                member.membership != Membership::Superseded && !entry.is_unconfirmed && !entry.is_in_future;
-            if let Some(kind) = entry.kind.filter(|_| has_repeats && steps.distinct_kinds.contains(entry.kind))
-                && steps.may_be_listed(&entry.to_contender(), iter_slots(candidates, entry).map(Some))
+        for entry in candidates.entries.iter().filter(|entry| !entry.is_in_future) {
+            let contender = entry.to_contender();
+            if let Some(kind) = entry.kind.filter(|_| contender.can_repeat())
+                && steps.may_be_listed(&contender, iter_slots(candidates, entry).map(Some))
             {
                 let key = candidates.get_extent(entry).get_bucket_key(entry.kind, false);
                 steps.repeat_bounds.entry(key).or_insert(RepeatBounds::NONE).add_candidate(entry);
@@ -141,9 +161,11 @@ impl Steps {
     fn replay_ranking(&mut self, members: &Members, ranking: &Ranking) {
         let (candidates, mut quotas, mut remaining_bytes) =
             (&members.candidates, members.build_quotas(), self.max_bytes);
+        let find_entry = |ranked: &RankedItem| {
+            &candidates.entries[candidates.entries.partition_point(|entry| (entry.index as usize) < ranked.index)]
+        };
         for (ranked, step_index) in ranking.items.iter().zip(0..) {
-            let index = candidates.entries.partition_point(|entry| (entry.index as usize) < ranked.index);
-            let (entry, is_confirmed) = (&candidates.entries[index], !ranked.is_unconfirmed);
+            let (entry, is_confirmed) = (find_entry(ranked), !ranked.is_unconfirmed);
             let (stage, value) = match entry.membership {
                 _ if ranked.value > 0.0 => (Stage::Greedy, ranked.value),
                 Membership::Required => (Stage::Required { is_confirmed }, entry.with_own_value().0),
@@ -169,11 +191,30 @@ impl Steps {
             self.steps.push(Step { stage: Stage::End, value: 0.0, captured_at: 0, remaining_bytes });
         }
         self.large_sources = quotas.iter().flat_map(SourceQuotas::iter_large_sources).collect();
+        if !self.lists_all && self.steps.last().is_some_and(|step| step.stage <= Stage::Superseded) {
+            let entries = ranking.items.iter().map(find_entry).enumerate();
+            for (position, entry) in entries.filter(|(_, entry)| !entry.is_in_future) {
+                self.replacements.add_successor(&candidates.corrections, entry.id_prefix, position);
+            }
+        }
+    }
+
+    /// Returns true only if each item of a kind without new candidates has the same results in both.
+    pub fn has_same_thresholds(&self, other: &Self) -> bool {
+        (&self.listed_indexes, &self.steps, self.do_redundant_compete)
+            == (&other.listed_indexes, &other.steps, other.do_redundant_compete)
+            && (&self.exhausted_sources, &self.large_sources) == (&other.exhausted_sources, &other.large_sources)
+    }
+
+    /// Returns true only if a superseded item is left out, because an item that is listed before its turn replaces it.
+    pub fn is_replaced(&self, id_prefix: u64, captured_at: Timestamp) -> bool {
+        let step = self.replacements.find_position(id_prefix).map(|position| &self.steps[position]);
+        step.is_some_and(|step| step.stage > Stage::Superseded || step.captured_at > captured_at)
     }
 
     /// Returns false only if the item is not listed and changes no quota. `cells` include those of its slots.
     pub fn may_change_ranking(&self, contender: &Contender, cells: impl Iterator<Item = Cell>) -> bool {
-        let is_required = self.distinct_kinds.contains(contender.kind) && !contender.is_unconfirmed;
+        let is_required = contender.membership == Membership::Required && !contender.is_unconfirmed;
         let claims_quota = is_required
             && u64::from(contender.size_bytes) <= self.max_bytes
             && self.large_sources.iter().any(|source| Some(*source) != contender.source);
@@ -186,8 +227,8 @@ impl Steps {
 
     /// As [`Self::may_change_ranking`], for an item in any cells.
     pub fn may_change_ranking_anywhere(&self, contender: &Contender) -> bool {
-        let may_claim_quota = self.distinct_kinds.contains(contender.kind) && !self.large_sources.is_empty();
-        may_claim_quota || self.may_be_listed(contender, std::iter::repeat_n(None, contender.slot_count as usize))
+        let may_claim_quota = contender.membership == Membership::Required && !self.large_sources.is_empty();
+        may_claim_quota || !matches!(self.test_own_value(contender), Outlook::Unlisted)
     }
 
     /// Returns false only if the item is not among the repeats that decide the value of a candidate which could be listed.
@@ -197,34 +238,49 @@ impl Steps {
             let bounds = self.repeat_bounds.get(&Extent::new(footprint).get_bucket_key(contender.kind, false));
             bounds.is_some_and(|bounds| bounds.contains(contender))
         };
-        contender.kind.is_some_and(|kind| self.kind_bounds[usize::from(kind.0)].contains(contender))
+        contender.can_repeat()
+            && contender.kind.is_some_and(|kind| self.kind_bounds[usize::from(kind.0)].contains(contender))
             && footprint.is_none_or(is_in_bucket_bounds)
+    }
+
+    fn test_own_value(&self, contender: &Contender) -> Outlook<'_> {
+        let fitting_count = self.steps.partition_point(|step| step.remaining_bytes >= u64::from(contender.size_bytes));
+        let allowed_count = contender.source.and_then(|source| self.exhausted_sources.get(&source).copied());
+        let steps = &self.steps[..fitting_count.min(allowed_count.unwrap_or(usize::MAX))];
+        let Some(last) = steps.last() else { return Outlook::Unlisted };
+        let (is_confirmed, own_value) = (!contender.is_unconfirmed, contender.get_own_value());
+        let (stage, value, is_appended, competes) = match contender.membership {
+            Membership::Required => (Stage::Required { is_confirmed }, own_value, true, true),
+            Membership::Redundant => {
+                (Stage::Redundant { is_confirmed }, own_value, self.lists_all, self.do_redundant_compete)
+            }
+            Membership::Superseded => (Stage::Superseded, 0.0, true, false),
+        };
+        if is_appended && (stage, value, contender.captured_at) >= (last.stage, last.value, last.captured_at) {
+            Outlook::Listable
+        } else if competes && is_confirmed && own_value > 0.0 && own_value >= last.get_min_gain() {
+            Outlook::Competing(steps)
+        } else {
+            Outlook::Unlisted
+        }
     }
 
     /// `slots` has `None` for a slot that no candidate covers.
     fn may_be_listed(&self, contender: &Contender, slots: impl Iterator<Item = Option<u32>>) -> bool {
-        let fitting_count = self.steps.partition_point(|step| step.remaining_bytes >= u64::from(contender.size_bytes));
-        let allowed_count = contender.source.and_then(|source| self.exhausted_sources.get(&source).copied());
-        let steps = &self.steps[..fitting_count.min(allowed_count.unwrap_or(usize::MAX))];
-        let Some(last) = steps.last() else { return false };
-        let (is_distinct, is_confirmed) = (self.distinct_kinds.contains(contender.kind), !contender.is_unconfirmed);
-        let own_value = contender.get_own_value();
-        let stage = if is_distinct { Stage::Required { is_confirmed } } else { Stage::Redundant { is_confirmed } };
-        if (is_distinct || self.lists_all)
-            && (stage, own_value, contender.captured_at) >= (last.stage, last.value, last.captured_at)
-        {
-            return true;
-        }
-        let competes = is_confirmed && own_value > 0.0 && (is_distinct || self.do_redundant_compete);
-        if !competes || own_value < last.get_min_gain() {
-            return false;
-        }
+        let steps = match self.test_own_value(contender) {
+            Outlook::Competing(steps) => steps,
+            outlook => return matches!(outlook, Outlook::Listable),
+        };
         // Its gain falls only after a raise, and the gain that it needs falls at every step.
-        let rule = if is_distinct { GainRule::DISTINCT } else { GainRule::REDUNDANT };
+        let (rule, own_value) = (contender.gain_rule, contender.get_own_value());
         let find_raises = |slot: Option<u32>| slot.and_then(|slot| self.raises.get(&slot)).map_or(&[][..], |it| it);
         let raises: SmallVec<[&[(u32, f64)]; 32]> = slots.map(find_raises).collect();
         let raising_steps = raises.iter().flat_map(|raises| raises.iter().map(|(step_index, _)| *step_index as usize));
-        raising_steps.filter(|index| *index < steps.len()).chain([steps.len() - 1]).any(|step_index| {
+        let mut step_indexes: SmallVec<[usize; 32]> =
+            raising_steps.filter(|index| *index < steps.len()).chain([steps.len() - 1]).collect();
+        step_indexes.sort_unstable();
+        step_indexes.dedup();
+        step_indexes.into_iter().any(|step_index| {
             let compute_gain = |raises: &&[(u32, f64)]| {
                 let earlier = raises.iter().take_while(|(index, _)| (*index as usize) < step_index);
                 rule.compute_gain(contender.cell_value, earlier.last().map_or(0.0, |(_, value)| *value))

@@ -2,6 +2,7 @@
 
 mod exhaustive;
 mod pruned;
+mod run_threads;
 
 use std::mem;
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use axum::http::StatusCode;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::{Fleet, NodeId};
+use cairn_model::item_run::PruningLimits;
 use cairn_model::known_coverage::{KindAmounts, KnownCoverage, UploadGap};
 use cairn_model::observation::ObservationId;
 use cairn_model::query_area::QueryArea;
@@ -17,6 +19,7 @@ use cairn_model::ranking::{Candidates, Correction, Query, Ranking};
 use cairn_model::value::KindSet;
 use cairn_store::{AreaScan, HeaderKey, Holding, ScanFilter, ScannedItem, Store, StoredCorrection};
 
+pub use self::run_threads::RunThreads;
 use super::concurrency::{MAX_CHEAP_ROW_COUNT, WorkMeter};
 use super::problem::{ApiError, ApiResult};
 use super::query_threads::drop_on_helper;
@@ -27,7 +30,7 @@ const MAX_CANDIDATE_COUNT: usize = 2_000_000;
 pub const MAX_FEATURE_COUNT: usize = 200_000;
 /// A station ranks exhaustively if its runs have up to this many rows of the area, or this many per unit of the limit if
 /// that is more. Beyond it, the fixed costs of pruning pay.
-const MAX_EXHAUSTIVE_ROW_COUNT: usize = 45_000;
+pub const MAX_EXHAUSTIVE_ROW_COUNT: usize = 45_000;
 const EXHAUSTIVE_ROWS_PER_FEATURE: usize = 4;
 
 pub struct Matches {
@@ -55,6 +58,7 @@ struct RankingInput<'a> {
     upload_gap: UploadGap,
     filter: ScanFilter<'a>,
     meter: &'a WorkMeter,
+    pruning_limits: PruningLimits,
 }
 
 impl<'a> RankingInput<'a> {
@@ -68,12 +72,12 @@ struct RankedArea {
     ranking: Ranking,
     /// The aliases of `ranking.items`.
     listed: AliasSet,
-    /// It has only the effective corrections.
+    /// It has only effective corrections, and at least those of the listed items.
     scan: AreaScan,
     amounts: Vec<KindAmounts>,
 }
 
-fn build_filter<'a>(fleet: &'a Fleet, query: &'a Query, excluded_payloads: &'a AliasSet) -> ScanFilter<'a> {
+pub fn build_filter<'a>(fleet: &'a Fleet, query: &'a Query, excluded_payloads: &'a AliasSet) -> ScanFilter<'a> {
     ScanFilter {
         captured_since: query.since,
         model: Some(&fleet.model),
@@ -132,7 +136,9 @@ pub fn find_matches(
     let mut unreadable_kinds = Vec::new();
     loop {
         let (store, filter) = (node.store(), build_filter(fleet, query, &excluded));
-        let input = RankingInput { store, node: node.id(), fleet, area, query, now, upload_gap, filter, meter };
+        let pruning_limits = PruningLimits::default();
+        let input =
+            RankingInput { store, node: node.id(), fleet, area, query, now, upload_gap, filter, meter, pruning_limits };
         let RankedArea { ranking, listed, scan, amounts } = rank_area(&input)?;
         match pin_and_verify(node, ranking, listed, scan, &earlier_deletions, now)? {
             Ok(mut matches) => {

@@ -3,10 +3,11 @@
 //! They have a read of their own, so a request without them pays nothing. It precedes that of `features`, so a payload that
 //! arrives in between is in `features`, and is never absent from both.
 
+mod known_observations;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use axum::http::StatusCode;
 use cairn_client::{CellCaptures, Feature, GeoJsonType, Include, MissingScan, NewestCapture, PointGeometry};
 use cairn_model::Timestamp;
 use cairn_model::clock::is_in_future;
@@ -20,17 +21,17 @@ use cairn_model::ranking::{Query, Selection};
 use cairn_model::shape::Figures;
 use cairn_model::shape::cover::{StackedFootprint, mark_visible};
 use cairn_model::value::{Kind, KindId};
-use cairn_store::{Holding, ScanFilter, ScannedItem};
 
+pub use self::known_observations::KnownRequest;
+use self::known_observations::{KnownObservation, KnownObservations};
 use super::answer_cursor::hash_value;
+use super::concurrency::WorkMeter;
 use super::convert::{convert_outline, convert_time, get_node_name, get_width_m};
-use super::coverage::list_matching_summaries;
-use super::matches::Matches;
+use super::matches::{Matches, build_filter};
 use super::problem::{ApiError, ApiResult};
 use crate::NodeHandle;
 
-/// These bound the memory of one request, at about 200 MB and 100 MB.
-const MAX_ITEM_COUNT: usize = 1_000_000;
+/// Bounds the memory of one request, at about 100 MB.
 const MAX_CELL_COUNT: usize = 100_000;
 
 /// Each member is `None` unless the request includes it.
@@ -40,18 +41,6 @@ pub struct IncludedMembers {
     pub cells: Option<Vec<CellCaptures>>,
     /// The query's limit has excluded some of `missing`.
     pub is_truncated: bool,
-}
-
-/// An item with its footprint, and whether its payload is on board.
-type KnownObservation<'a> = (&'a Item, Footprint<'a>, bool);
-
-/// The known observations that match a query, one per id.
-struct KnownObservations {
-    items: Vec<ScannedItem>,
-    /// Those of which the node has neither the header nor the payload, each with its [`Summary::to_item`].
-    summaries: Vec<(Summary, Item)>,
-    /// The id prefixes that have an effective correction.
-    superseded: HashSet<u64>,
 }
 
 pub fn format_id_prefix(id_prefix: u64) -> String {
@@ -64,48 +53,6 @@ pub fn parse_id_prefix(text: &str) -> Option<u64> {
 }
 
 impl KnownObservations {
-    fn read(node: &NodeHandle, fleet: &Fleet, area: &QueryArea, query: &Query, now: Timestamp) -> ApiResult<Self> {
-        let deletions = node.get_snapshot().pending_deletions.clone();
-        let filter = ScanFilter {
-            captured_since: query.since,
-            model: Some(&fleet.model),
-            kinds: query.kinds.as_deref(),
-            retractions: Some(&fleet.retractions),
-            deleted_payloads: Some(&deletions),
-            max_sealed_row_count: None,
-        };
-        let (mut items, mut id_prefixes) = (Vec::new(), HashSet::new());
-        let scan = node.store().scan_area(area, filter, |scanned| {
-            let is_accepted = items.len() <= MAX_ITEM_COUNT;
-            // Payloads precede headers.
-            items.extend((is_accepted && id_prefixes.insert(scanned.item.id_prefix)).then_some(scanned));
-            is_accepted
-        })?;
-        if items.len() > MAX_ITEM_COUNT {
-            let detail = format!("more observations match than the limit {MAX_ITEM_COUNT} for include; set since");
-            return Err(ApiError::new(StatusCode::BAD_REQUEST, detail).with_field("since", None));
-        }
-        let is_accepted =
-            |summary: &Summary| summary.is_listable(fleet, query.since) && !id_prefixes.contains(&summary.id_prefix);
-        let mut summaries = list_matching_summaries(node.store(), area, filter, is_accepted)?;
-        summaries.retain(|summary| id_prefixes.insert(summary.id_prefix));
-        let corrections = node.store().find_corrections_by_prefix(summaries.iter().map(|summary| summary.id_prefix))?;
-        let effective = corrections.iter().chain(&scan.corrections).filter(|correction| correction.is_effective(now));
-        Ok(Self {
-            items,
-            superseded: effective.map(|correction| correction.predecessor_prefix).collect(),
-            summaries: summaries.into_iter().map(|summary| (summary.clone(), summary.to_item())).collect(),
-        })
-    }
-
-    /// Returns each that is not superseded.
-    fn iter_current(&self) -> impl Iterator<Item = KnownObservation<'_>> {
-        let summaries = self.summaries.iter().map(|(summary, item)| (item, summary.get_footprint(), false));
-        let items = (self.items.iter())
-            .map(|scanned| (&scanned.item, scanned.get_footprint(), scanned.holding == Holding::Payload));
-        summaries.chain(items).filter(|(item, ..)| !self.superseded.contains(&item.id_prefix))
-    }
-
     /// Returns the summaries that are the most valuable of the known scans in a cell or on some ground, or all for
     /// [`Selection::All`]. The most valuable is first.
     fn list_missing(
@@ -231,6 +178,7 @@ impl IncludedMembers {
         query: &Query,
         include: Option<&[Include]>,
         now: Timestamp,
+        meter: &WorkMeter,
     ) -> ApiResult<Self> {
         let Some(include) = include.filter(|include| !include.is_empty()) else { return Ok(Self::default()) };
         let cell_count = area.region().count_cells();
@@ -239,17 +187,34 @@ impl IncludedMembers {
                 format!("the ground has {cell_count} cells, and the limit is {MAX_CELL_COUNT}; query a part of it");
             return Err(ApiError::for_field("include", "cells", reason));
         }
-        let known = KnownObservations::read(node, fleet, area, query, now)?;
+        let (store, deletions) = (node.store(), node.get_snapshot().pending_deletions.clone());
+        let request = KnownRequest {
+            store,
+            fleet,
+            area,
+            query,
+            include,
+            filter: build_filter(fleet, query, &deletions),
+            now,
+            meter,
+        };
+        Ok(Self::from_known(request, &request.read_observations()?))
+    }
+
+    pub(super) fn from_known(
+        KnownRequest { fleet, area, query, include, now, .. }: KnownRequest,
+        known: &KnownObservations,
+    ) -> Self {
         let mut missing =
             include.contains(&Include::Missing).then(|| known.list_missing(fleet, area, query.selection, now));
         let limit = query.limit.unwrap_or(usize::MAX);
         let is_truncated = missing.as_ref().is_some_and(|missing| missing.len() > limit);
         missing.iter_mut().for_each(|missing| missing.truncate(limit));
-        Ok(Self {
+        Self {
             missing,
             cells: include.contains(&Include::Cells).then(|| known.list_cells(fleet, area, now)),
             is_truncated,
-        })
+        }
     }
 
     /// Removes from `missing` what has arrived between the reads.

@@ -75,11 +75,7 @@ fn compute_answer(context: &Context, request: &QueryRequest, meter: &WorkMeter) 
     };
     let target = Target::parse(fleet, request.area.as_deref(), request.geometry.as_ref(), request.route.as_ref())?;
     let area = target.to_query_area(fleet);
-    // Those members read the whole history of the ground.
-    if node.store().is_archive() && request.include.as_ref().is_some_and(|include| !include.is_empty()) {
-        meter.mark_as_costly()?;
-    }
-    let mut included = IncludedMembers::read(node, fleet, &area, &query, request.include.as_deref(), now)?;
+    let mut included = IncludedMembers::read(node, fleet, &area, &query, request.include.as_deref(), now, meter)?;
     let Evaluation { matches, coverage, is_catching_up } = evaluate_query(node, &snapshot, &area, &query, now, meter)?;
     included.remove_listed(&matches);
 

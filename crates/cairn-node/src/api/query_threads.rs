@@ -18,7 +18,8 @@ use tokio::sync::oneshot;
 use super::problem::{ApiError, ApiResult};
 use crate::process::API_THREAD_NAME;
 
-const HELPER_COUNT: usize = 3;
+/// Of one query: its own, and its helpers.
+pub const THREAD_COUNT: usize = 4;
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -111,7 +112,7 @@ fn run_with_helpers<T>(operation: impl FnOnce(&ThreadPool) -> T) -> ApiResult<T>
                 // As a member of the pool, this thread runs an operation itself rather than wait for a helper to start it.
                 let builder = ThreadPoolBuilder::new()
                     .use_current_thread()
-                    .num_threads(1 + HELPER_COUNT)
+                    .num_threads(THREAD_COUNT)
                     .thread_name(|_| API_THREAD_NAME.into());
                 let pool = builder.build().map_err(convert_spawn_error)?;
                 helpers.get_or_init(|| pool)

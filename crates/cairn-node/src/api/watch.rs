@@ -20,6 +20,7 @@ use self::changes::{ChangeFinder, Changes};
 pub use self::ground_cache::GroundCache;
 use self::ground_cache::WatchedGround;
 use super::answer_cursor::{AnswerCursor, RequestHash, hash_request};
+use super::concurrency::WorkMeter;
 use super::connections::Connection;
 use super::extract::JsonBody;
 use super::features::stream_features;
@@ -149,6 +150,7 @@ impl Watch {
                     &query,
                     request.include.as_deref(),
                     now,
+                    &WorkMeter::default(),
                 )?
                 .compute_hashes(),
             }),
@@ -182,7 +184,15 @@ impl Watch {
         let now = cursor_time.filter(|time| time.abs_diff(now) < MIN_TIME_STEP_MS).unwrap_or(now);
         let finder = ChangeFinder { node, watched: &self.ground.watched, query: &self.query, fleet: &rules.fleet, now };
         let (started_at, include) = (Instant::now(), self.request.include.as_deref());
-        let mut included = IncludedMembers::read(node, &fleet, &self.ground.watched.area, &self.query, include, now)?;
+        let mut included = IncludedMembers::read(
+            node,
+            &fleet,
+            &self.ground.watched.area,
+            &self.query,
+            include,
+            now,
+            &WorkMeter::default(),
+        )?;
         let included_duration = started_at.elapsed();
         let changes = finder.find_changes(self.cursor.as_ref())?;
         included.remove_listed(&changes.matches);

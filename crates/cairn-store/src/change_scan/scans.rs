@@ -1,7 +1,9 @@
 //! The scans of a long history that a change can make redundant or list again, and those that decide whether it does.
 
 use cairn_model::item::Item;
-use cairn_model::item_run::{Pruner, RunQuery};
+use cairn_model::item_run::{BucketReader, Pruner, RunQuery};
+use cairn_model::ranking::Query;
+use cairn_model::value::KindId;
 use rusqlite::Connection;
 use rustc_hash::FxHashSet;
 
@@ -44,11 +46,19 @@ pub fn list_essential_scans(
     let payloads = items.iter().filter(|scanned| scanned.holding == Holding::Payload && is_scan(scanned.item.kind));
     let mut scans =
         Vec::from_iter(payloads.map(|scanned| describe_scan(&scanned.item, scanned.get_footprint().radius_m)));
-    let run_query = RunQuery::new((&watched.area, reached_region), fleet, query, times[0].min(times[1]), headers)
+    let kinds = (0..fleet.model.kinds.len() as u8).map(KindId);
+    let kinds = Some(kinds.filter(|kind| is_scan(Some(*kind)) && query.includes_kind(Some(*kind))).collect());
+    let query = Query { kinds, ..query.clone() };
+    let run_query = RunQuery::new((&watched.area, &reached_region), fleet, &query, times[0].min(times[1]), headers)
         .with_uncertain_ids(changed_ids);
-    for kind in run_query.list_kinds().into_iter().filter(|kind| is_scan(*kind)) {
-        let selected = Pruner::new(&run_query, kind, source.open_pages()).select_essentials()?.items;
-        scans.extend(selected.iter().map(|selected| describe_scan(&selected.item, selected.get_footprint().radius_m)));
-    }
-    Ok(scans)
+    source.read_pages(|pages| {
+        let mut reader = BucketReader::new(&run_query, pages);
+        let surveys = run_query.list_runs().into_iter().map(|index| reader.survey_run(index));
+        let surveys: Vec<_> = surveys.collect::<Result<_>>()?;
+        for mut pruner in Pruner::create_all(&run_query, &surveys) {
+            let selected = pruner.select_essentials(&mut reader)?.items;
+            scans.extend(selected.iter().map(|it| describe_scan(&it.item, it.get_footprint().radius_m)));
+        }
+        Ok(scans)
+    })
 }

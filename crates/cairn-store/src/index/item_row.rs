@@ -205,13 +205,35 @@ impl ItemRow {
         Ok(cells.map(|cells| (self.build_item(model, cells), outline)))
     }
 
-    /// Returns `None` if no run can hold the observation.
-    pub fn encode_run_cells(&self, builder: &mut RunBuilder, resolution: Resolution) -> Option<EntryCells> {
-        let covered = self.decode_cells(resolution).filter(|_| !self.is_correction)?;
-        builder.encode_cells(self.position, self.get_radius_m(), &covered)
+    pub fn is_correction(&self) -> bool {
+        self.is_correction
     }
 
-    pub fn add_to_run(&self, builder: &mut RunBuilder, arrival: i64, cells: EntryCells) -> Result<()> {
+    /// Returns `None` if no run can hold the observation.
+    pub fn encode_run_cells(
+        &self,
+        builder: &mut RunBuilder,
+        model: &ValueModel,
+        rasterizer: &mut Rasterizer,
+    ) -> Result<Option<EntryCells>> {
+        let radius_m = self.get_footprint(None, model)?.radius_m;
+        let covered = match (!builder.is_wide(radius_m)).then(|| self.decode_cells(model.resolution)) {
+            Some(None) => {
+                Some(self.get_footprint(self.decode_outline()?.as_ref(), model)?.compute_covered_cells(rasterizer))
+            }
+            stored => stored.flatten(),
+        };
+        Ok(builder.encode_cells(self.position, radius_m, covered.as_ref()))
+    }
+
+    /// The last two arguments are those of [`RunEntry`].
+    pub fn add_to_run(
+        &self,
+        builder: &mut RunBuilder,
+        (arrival, cells): (i64, EntryCells),
+        predecessors: &[u64],
+        is_predecessor: bool,
+    ) -> Result<()> {
         let (&Self { id_prefix, captured_at, importance, size_bytes, position, radius_mm, .. }, outline) =
             (self, self.decode_outline()?);
         let (alias, kind_name, outline) = (self.alias(), &*self.kind, outline.as_ref());
@@ -226,6 +248,8 @@ impl ItemRow {
             position,
             radius_mm,
             outline,
+            predecessors,
+            is_predecessor,
         };
         builder.add_entry(&entry, cells);
         Ok(())

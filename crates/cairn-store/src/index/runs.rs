@@ -11,7 +11,9 @@ use cairn_model::grid::Tile;
 use cairn_model::item_run::{Run, RunHeader};
 use prost::Message;
 use rusqlite::{Connection, params};
+use rustc_hash::FxHashMap;
 
+use super::corrections::decode_prefixes;
 use super::tiles::{Holding, decode_keys};
 use crate::error::{Result, StoreError};
 
@@ -90,6 +92,34 @@ pub fn list_payload_rows(connection: &Connection, id_prefix: u64) -> Result<Vec<
         );
     }
     Ok(found)
+}
+
+/// Returns the id prefixes that each successor among the payloads and headers `arrivals` supersedes. The number of searches is
+/// at most the smaller of the numbers of arrivals and of successors.
+pub fn find_predecessors(connection: &Connection, mut arrivals: Vec<i64>) -> Result<FxHashMap<i64, Vec<u64>>> {
+    let mut statement = connection.prepare_cached("SELECT arrival, predecessors FROM successors WHERE arrival >= ?")?;
+    arrivals.sort_unstable();
+    let (mut remaining, mut found) = (&arrivals[..], FxHashMap::default());
+    while let Some(first) = remaining.first()
+        && let Some(row) = statement.query([first])?.next()?
+    {
+        let arrival: i64 = row.get(0)?;
+        let (passed, rest) = remaining.split_at(remaining.partition_point(|other| *other <= arrival));
+        remaining = rest;
+        if passed.last() == Some(&arrival) {
+            found.insert(arrival, decode_prefixes(row.get_ref(1)?.as_blob().unwrap_or_default()).collect());
+        }
+    }
+    Ok(found)
+}
+
+/// Returns the [`RunHeader::build_id`] of the run of `key` that ends at `last_at`.
+pub fn find_build_id(connection: &Connection, key: Tile, last_at: Timestamp) -> Result<Option<u64>> {
+    let mut statement = connection.prepare_cached("SELECT header FROM tile_runs WHERE tile = ? AND last_at = ?")?;
+    let mut rows = statement.query([key.0.cast_signed(), last_at])?;
+    let Some(row) = rows.next()? else { return Ok(None) };
+    let header_bytes = row.get_ref(0)?.as_blob().map_err(StoreError::from_index_damage)?;
+    Ok(Some(RunHeader::decode(header_bytes).map_err(StoreError::from_index_damage)?.build_id))
 }
 
 /// Fails a build of the run of `captured_at` that is in progress.

@@ -1,4 +1,7 @@
-//! The bytes of the runs of one query, which several threads read from one snapshot of the index.
+//! The bytes of the runs of one query, which several threads read at once.
+//!
+//! Two connections cannot have the same snapshot. But the pages of a run never change, so a thread reads them from a later
+//! snapshot of its own, unless the run has been replaced since.
 
 use std::ops::Range;
 
@@ -7,13 +10,14 @@ use cairn_model::footprint::Outline;
 use cairn_model::grid::Tile;
 use cairn_model::item_run::{Column, RunReader};
 use parking_lot::Mutex;
-use rusqlite::Connection;
+use rusqlite::{CachedStatement, Connection, Statement};
 
 use crate::error::{Result, StoreError};
 use crate::index::item_row::ItemRow;
-use crate::index::runs::RUN_PAGE_BYTES;
+use crate::index::runs::{RUN_PAGE_BYTES, find_build_id};
 use crate::volume::Volume;
 
+const PAGE_SQL: &str = "SELECT content FROM run_pages WHERE page = ?";
 /// A page takes about as long to read and test as this many rows.
 const ROWS_PER_PAGE: usize = 2;
 
@@ -35,7 +39,7 @@ impl Snapshot for Connection {
     }
 }
 
-/// Two connections cannot have the same snapshot, so threads take turns on one. The transaction ends when this is dropped.
+/// Threads take turns on it. The transaction ends when this is dropped.
 pub struct SharedSnapshot<'a>(Mutex<&'a mut Connection>);
 
 impl<'a> SharedSnapshot<'a> {
@@ -61,6 +65,8 @@ impl Drop for SharedSnapshot<'_> {
 pub enum RunBytes {
     Stored {
         first_page: i64,
+        last_at: Timestamp,
+        build_id: u64,
     },
     /// Of rows that the query has read directly.
     Transient(Vec<u8>),
@@ -70,7 +76,11 @@ pub enum RunBytes {
 pub struct RunPages<'a, S> {
     volume: &'a Volume,
     snapshot: &'a S,
+    own_snapshot: &'a Connection,
+    own_statement: CachedStatement<'a>,
     runs: &'a [(Tile, RunBytes)],
+    /// By run, once it is read: whether `own_snapshot` has it.
+    has_own_copy: Vec<Option<bool>>,
     /// By column: the last page, with its number.
     last_pages: [(Option<i64>, Vec<u8>); Column::COUNT],
     add_work: WorkCallback<'a>,
@@ -78,6 +88,13 @@ pub struct RunPages<'a, S> {
 
 fn report_missing_bytes() -> StoreError {
     StoreError::from_index_damage("a run lacks some of its bytes")
+}
+
+fn read_page(statement: &mut Statement, page: i64, content: &mut Vec<u8>) -> Result<()> {
+    let mut rows = statement.query([page])?;
+    let row = rows.next()?.ok_or_else(report_missing_bytes)?;
+    content.extend_from_slice(row.get_ref(0)?.as_blob().map_err(StoreError::from_index_damage)?);
+    Ok(())
 }
 
 impl<S: Snapshot> RunReader for RunPages<'_, S> {
@@ -102,16 +119,25 @@ impl<S: Snapshot> RunReader for RunPages<'_, S> {
 impl<'a, S: Snapshot> RunPages<'a, S> {
     pub(super) fn new(
         volume: &'a Volume,
-        snapshot: &'a S,
+        (snapshot, own_snapshot): (&'a S, &'a Connection),
         runs: &'a [(Tile, RunBytes)],
         add_work: WorkCallback<'a>,
-    ) -> Self {
-        Self { volume, snapshot, runs, last_pages: Default::default(), add_work }
+    ) -> Result<Self> {
+        let (own_statement, has_own_copy) = (own_snapshot.prepare_cached(PAGE_SQL)?, vec![None; runs.len()]);
+        let last_pages = Default::default();
+        Ok(Self { volume, snapshot, own_snapshot, own_statement, runs, has_own_copy, last_pages, add_work })
     }
 
     fn read_pages(&mut self, run_index: usize, column: Column, range: Range<usize>, bytes: &mut Vec<u8>) -> Result<()> {
-        let first_page = match &self.runs[run_index].1 {
-            RunBytes::Stored { first_page } => *first_page,
+        let (key, run) = &self.runs[run_index];
+        let first_page = match run {
+            &RunBytes::Stored { first_page, last_at, build_id } => {
+                if self.has_own_copy[run_index].is_none() {
+                    self.has_own_copy[run_index] =
+                        Some(find_build_id(self.own_snapshot, *key, last_at)? == Some(build_id));
+                }
+                first_page
+            }
             RunBytes::Transient(run_bytes) => {
                 bytes.extend_from_slice(&run_bytes[range]);
                 return Ok(());
@@ -123,13 +149,12 @@ impl<'a, S: Snapshot> RunPages<'a, S> {
             if last_page.replace(page) != Some(page) {
                 content.clear();
                 report_work(self.add_work, ROWS_PER_PAGE)?;
-                self.snapshot.run_read(|connection| {
-                    let mut statement = connection.prepare_cached("SELECT content FROM run_pages WHERE page = ?")?;
-                    let mut rows = statement.query([page])?;
-                    let row = rows.next()?.ok_or_else(report_missing_bytes)?;
-                    content.extend_from_slice(row.get_ref(0)?.as_blob().map_err(StoreError::from_index_damage)?);
-                    Ok(())
-                })?;
+                if self.has_own_copy[run_index] == Some(true) {
+                    read_page(&mut self.own_statement, page, content)?;
+                } else {
+                    self.snapshot
+                        .run_read(|shared| read_page(&mut *shared.prepare_cached(PAGE_SQL)?, page, content))?;
+                }
             }
             let start = offset % RUN_PAGE_BYTES;
             let length = (range.end - offset).min(RUN_PAGE_BYTES - start);

@@ -2,8 +2,10 @@
 
 use cairn_model::Timestamp;
 use cairn_model::fleet::Retractions;
-use cairn_model::grid::{Resolution, Tile};
+use cairn_model::grid::{Cell, Tile};
 use cairn_model::item_run::RunBuilder;
+use cairn_model::shape::Rasterizer;
+use cairn_model::value::ValueModel;
 use rusqlite::Connection;
 use rustc_hash::FxHashSet;
 
@@ -11,7 +13,7 @@ use crate::area_scan::ScanFilter;
 use crate::error::Result;
 use crate::index::corrections::find_corrections;
 use crate::index::item_row::{ItemRow, decode_id_prefix, get_item_bytes};
-use crate::index::runs::{Period, RowKey};
+use crate::index::runs::{Period, RowKey, find_predecessors};
 use crate::index::tiles::{Holding, is_owner_key};
 
 /// Rows are held in memory in batches of about this many.
@@ -34,7 +36,8 @@ pub trait RowSink {
 
 pub struct RowDivider<'a> {
     snapshot: &'a Connection,
-    resolution: Resolution,
+    model: &'a ValueModel,
+    rasterizer: Rasterizer,
     /// Only its `retractions` and `deleted_payloads` apply, and only to entries.
     filter: ScanFilter<'a>,
     pub builder: RunBuilder,
@@ -46,14 +49,22 @@ pub struct RowDivider<'a> {
     payload_ids: FxHashSet<u64>,
 }
 
+/// Returns the key that contains `cell`, and has the size of `key`, which is a tile or a coarse tile.
+fn find_owner_key(key: Tile, cell: Cell) -> Tile {
+    // A key has all three bits set in each of the 15 digits of a cell index that it leaves out, and in no other.
+    let bit_count = 3 * (key.0.trailing_ones() / 3).min(15);
+    Tile(cell.0 | ((1 << bit_count) - 1))
+}
+
 impl<'a> RowDivider<'a> {
-    pub fn new(snapshot: &'a Connection, resolution: Resolution, filter: ScanFilter<'a>) -> Self {
+    pub fn new(snapshot: &'a Connection, model: &'a ValueModel, filter: ScanFilter<'a>) -> Self {
         let (item_row, batch, item_bytes, payload_ids) = Default::default();
         Self {
             snapshot,
-            resolution,
+            model,
+            rasterizer: Rasterizer::new(model.resolution),
             filter,
-            builder: RunBuilder::new(resolution),
+            builder: RunBuilder::new(model.resolution),
             item_row,
             batch,
             item_bytes,
@@ -62,7 +73,7 @@ impl<'a> RowDivider<'a> {
     }
 
     /// Returns the number of rows of payloads. An observation is an entry only under the key of its position, and its rows
-    /// under other keys are dropped. So are the headers of the payloads.
+    /// under other keys are dropped, but those of a wide one name that key. Dropped too are the headers of the payloads.
     pub fn divide_rows(
         &mut self,
         key: Tile,
@@ -110,7 +121,9 @@ impl<'a> RowDivider<'a> {
         }
         // A retraction of a correction can be undone.
         let payloads = self.batch.iter().filter(|(row, ..)| row.holding == Holding::Payload);
-        let corrections = find_corrections(self.snapshot, payloads.map(|(_, id, _)| *id), &Retractions::default())?;
+        let corrections =
+            find_corrections(self.snapshot, payloads.clone().map(|(_, id, _)| *id), &Retractions::default())?;
+        let successors = find_predecessors(self.snapshot, payloads.map(|(row, ..)| row.arrival).collect())?;
         let (mut remaining_bytes, row_count) = (&self.item_bytes[..], self.batch.len());
         for (row, id_prefix, length) in self.batch.drain(..) {
             let item_bytes = remaining_bytes.split_off(..length).expect("the batch has each item");
@@ -126,16 +139,27 @@ impl<'a> RowDivider<'a> {
             if self.filter.is_deleted(alias) {
                 continue;
             }
-            let cells = self.item_row.encode_run_cells(&mut self.builder, self.resolution);
-            let is_corrected = corrections.binary_search_by_key(&id_prefix, |it| it.predecessor_prefix).is_ok();
+            let cells = self.item_row.encode_run_cells(&mut self.builder, self.model, &mut self.rasterizer)?;
+            let is_predecessor = corrections.binary_search_by_key(&id_prefix, |it| it.predecessor_prefix).is_ok();
+            let predecessors = successors.get(&row.arrival).map_or(&[][..], Vec::as_slice);
             self.payload_ids.insert(id_prefix);
             match cells {
-                Some(cells) if !is_owner_key(key, cells.cell, self.resolution) => {}
-                Some(cells) if !is_corrected => {
+                Some(cells) if !is_owner_key(key, cells.cell, self.model.resolution) => {
+                    if cells.is_wide() {
+                        self.builder.add_owner_key(find_owner_key(key, cells.cell).0);
+                    }
+                }
+                // The rows of early releases do not mark corrections.
+                Some(cells) if self.item_row.is_correction() != predecessors.is_empty() => {
                     if self.filter.retractions.is_some_and(|retractions| self.item_row.is_retracted(retractions)) {
                         self.builder.add_source(alias.stream.source());
                     } else {
-                        self.item_row.add_to_run(&mut self.builder, row.arrival, cells)?;
+                        self.item_row.add_to_run(
+                            &mut self.builder,
+                            (row.arrival, cells),
+                            predecessors,
+                            is_predecessor,
+                        )?;
                     }
                 }
                 _ => sink.accept_row(row, item_bytes)?,

@@ -3,7 +3,7 @@
 use bytes::BufMut;
 use cairn_model::fleet::{NodeId, Retractions};
 use cairn_model::grid::Tile;
-use cairn_model::item_run::RunHeader;
+use cairn_model::item_run::{RUN_FORMAT, RunHeader};
 use rusqlite::Connection;
 use rustc_hash::FxHashMap;
 
@@ -27,10 +27,10 @@ impl<'a> RunRules<'a> {
         Ok(Self { retractions, retracted_rows })
     }
 
-    /// Returns a hash of the retractions that can apply to the rows of a run, which arrived up to `last_arrival`.
+    /// Returns a hash of the format, and of the retractions that can apply to the rows of a run, which arrived up to `last_arrival`.
     pub fn compute_hash(&self, key: Tile, period: &Period, last_arrival: i64, header: &RunHeader) -> i64 {
         let Retractions { periods, contested_periods, stream_sources, .. } = self.retractions;
-        let mut bytes = Vec::new();
+        let mut bytes = RUN_FORMAT.to_be_bytes().to_vec();
         let mut append_field = |tag: u8, numbers: &[i64], name: &str| {
             bytes.put_u8(tag);
             numbers.iter().chain([&(name.len() as i64)]).for_each(|number| bytes.put_i64(*number));

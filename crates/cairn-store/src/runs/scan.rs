@@ -1,7 +1,10 @@
 //! The reads behind a query of a long history: runs for a [`cairn_model::item_run::Pruner`], and the rows that are in none.
 
+use std::collections::BTreeSet;
+
 use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
+use cairn_model::fleet::Retractions;
 use cairn_model::grid::{Region, Tile};
 use cairn_model::header_codec::Summary;
 use cairn_model::item_run::{RunBuilder, RunHeader, get_entry_reach_m};
@@ -15,8 +18,9 @@ use super::rules::RunRules;
 use super::summaries::list_unheld_summaries;
 use crate::area_scan::{AreaScan, ScanFilter, ScannedItem, Scanner};
 use crate::error::Result;
+use crate::index::corrections::{StoredCorrection, find_corrections};
 use crate::index::row::find_row;
-use crate::index::runs::{RowKey, list_payload_rows, list_runs};
+use crate::index::runs::{RowKey, find_predecessors, list_payload_rows, list_runs};
 use crate::index::tiles::{Holding, list_search_keys};
 use crate::store::Store;
 
@@ -27,11 +31,12 @@ const MAX_DIRECT_ROW_COUNT: usize = 4096;
 
 /// What one snapshot has near an area.
 pub struct RunScan {
-    /// The matches that are in no run, in the order of `scan.rows`: corrections, corrected and wide observations, and
-    /// then headers.
+    /// The matches that are in no run, in the order of `scan.rows`: payloads near a pole, and then headers.
     pub items: Vec<ScannedItem>,
-    /// Of `items`. The caller adds the entries that it selects, which have no corrections.
+    /// Of `items`. The caller adds the entries that it selects.
     pub scan: AreaScan,
+    /// The id prefixes that `items` supersede.
+    pub predecessors: Vec<u64>,
     pub reached_region: Region,
     pub headers: Vec<RunHeader>,
 }
@@ -46,8 +51,18 @@ pub struct RunSource<'a, S> {
 }
 
 impl<S: Snapshot> RunSource<'_, S> {
-    pub fn open_pages(&self) -> RunPages<'_, S> {
-        RunPages::new(self.store.volume(), self.snapshot, &self.runs, self.add_work)
+    /// Passes a reader for this thread to `read`.
+    pub fn read_pages<T>(&self, read: impl FnOnce(RunPages<'_, S>) -> Result<T>) -> Result<T> {
+        self.store.read_runs(|connection| {
+            let own_snapshot = connection.unchecked_transaction()?;
+            read(RunPages::new(self.store.volume(), (self.snapshot, &own_snapshot), &self.runs, self.add_work)?)
+        })
+    }
+
+    /// Returns the corrections of `id_prefixes` that `retractions` leave in force, sorted.
+    pub fn find_corrections(&self, id_prefixes: Vec<u64>, retractions: &Retractions) -> Result<Vec<StoredCorrection>> {
+        report_work(self.add_work, id_prefixes.len())?;
+        self.snapshot.run_read(|snapshot| find_corrections(snapshot, id_prefixes, retractions))
     }
 
     /// Returns the summaries that touch the search region of `area`, and some others, unless the snapshot has their payloads.
@@ -65,15 +80,22 @@ struct DirectRows<'a, 'b, S> {
     row_count: usize,
     headers: Vec<RunHeader>,
     runs: Vec<(Tile, RunBytes)>,
+    /// Those of all runs so far.
+    owner_keys: BTreeSet<Tile>,
     add_work: WorkCallback<'b>,
 }
 
 impl<S> DirectRows<'_, '_, S> {
+    fn add_run(&mut self, header: RunHeader, bytes: RunBytes) {
+        self.owner_keys.extend(header.owner_keys.iter().map(|key| Tile(*key)));
+        self.headers.push(header);
+        self.runs.push((self.key, bytes));
+    }
+
     fn take_entries(&mut self, builder: &mut RunBuilder) {
-        if builder.count_entries() > 0 {
+        if !builder.is_empty() {
             let run = builder.take_run();
-            self.headers.push(run.header);
-            self.runs.push((self.key, RunBytes::Transient(run.bytes)));
+            self.add_run(run.header, RunBytes::Transient(run.bytes));
         }
     }
 }
@@ -146,15 +168,16 @@ impl Store {
         shared_snapshot.run_read(|snapshot| {
             let rules = RunRules::read(snapshot, filter.retractions.unwrap_or(&fleet.retractions))?;
             let deleted_rows = locate_payloads(snapshot, filter.deleted_payloads)?;
-            let (mut items, mut divider) = (Vec::new(), RowDivider::new(snapshot, resolution, filter));
+            let (mut items, mut divider) = (Vec::new(), RowDivider::new(snapshot, &fleet.model, filter));
             let accept_item = |item| {
                 items.push(item);
                 true
             };
             let scanner = Scanner::new(&fleet.model, area, filter, accept_item);
-            let (header_rows, headers, runs) = Default::default();
-            let mut direct = DirectRows { scanner, header_rows, key: Tile(0), row_count: 0, headers, runs, add_work };
-            for key in list_search_keys(&reached_region, resolution) {
+            let (header_rows, headers, runs, owner_keys) = Default::default();
+            let mut direct =
+                DirectRows { scanner, header_rows, key: Tile(0), row_count: 0, headers, runs, owner_keys, add_work };
+            let mut read_key = |direct: &mut DirectRows<_>, key| -> Result<()> {
                 (direct.key, direct.row_count) = (key, 0);
                 let mut tail_start = Some(since);
                 for mut run in list_runs(snapshot, key, since)? {
@@ -164,30 +187,37 @@ impl Store {
                     let is_entry =
                         |located: &(Tile, RowKey)| is_in_run(located) && located.1.arrival <= run.last_arrival;
                     if rules.is_valid(key, &run) && !deleted_rows.iter().any(is_in_run) {
-                        divider.divide_rows(key, &period, RowSelection::Unsealed, &mut direct)?;
+                        divider.divide_rows(key, &period, RowSelection::Unsealed, direct)?;
                         if uncertain_rows.iter().any(is_entry) {
                             run.header.discard_occlusions();
                         }
-                        direct.headers.push(run.header);
-                        direct.runs.push((key, RunBytes::Stored { first_page: run.first_page }));
+                        let (first_page, last_at, build_id) = (run.first_page, *period.end(), run.header.build_id);
+                        direct.add_run(run.header, RunBytes::Stored { first_page, last_at, build_id });
                     } else {
-                        divider.divide_rows(key, &period, RowSelection::All, &mut direct)?;
+                        divider.divide_rows(key, &period, RowSelection::All, direct)?;
                     }
                 }
                 if let Some(tail_start) = tail_start {
-                    divider.divide_rows(key, &(tail_start..=Timestamp::MAX), RowSelection::All, &mut direct)?;
+                    divider.divide_rows(key, &(tail_start..=Timestamp::MAX), RowSelection::All, direct)?;
                 }
                 direct.take_entries(&mut divider.builder);
                 if direct.row_count > MAX_DIRECT_ROW_COUNT {
                     self.volume().requested_run_keys.lock().insert(key);
                 }
-            }
+                Ok(())
+            };
+            let search_keys = list_search_keys(&reached_region, resolution);
+            search_keys.iter().try_for_each(|key| read_key(&mut direct, *key))?;
+            // A wide observation that matches has a row under one of the search keys, and its entry under its owner key.
+            (&direct.owner_keys - &search_keys).into_iter().try_for_each(|key| read_key(&mut direct, key))?;
             drop(divider);
             let DirectRows { mut scanner, header_rows, headers, runs, .. } = direct;
             header_rows.into_iter().try_for_each(|(row, item_bytes)| scanner.scan_row(row, &item_bytes))?;
             let scan = self.complete_scan(snapshot, filter, scanner.into_scan())?;
+            let successors = find_predecessors(snapshot, scan.rows.iter().map(|row| row.arrival).collect())?;
+            let predecessors = successors.into_values().flatten().collect();
             let source = RunSource { store: self, snapshot: shared_snapshot, runs, add_work };
-            Ok((RunScan { items, scan, reached_region, headers }, source))
+            Ok((RunScan { items, scan, predecessors, reached_region, headers }, source))
         })
     }
 }

@@ -152,11 +152,11 @@ impl Planner<'_> {
     fn build_run(&self, key: Tile, replaced: &[StoredRun]) -> Result<BuiltRun> {
         let period = *replaced[0].period.start()..=*replaced[replaced.len() - 1].period.end();
         let filter = ScanFilter { retractions: Some(&self.fleet.retractions), ..ScanFilter::default() };
-        let (mut divider, mut unsealed_rows) =
-            (RowDivider::new(self.snapshot, self.fleet.model.resolution, filter), Vec::new());
+        let (mut divider, mut unsealed_rows) = (RowDivider::new(self.snapshot, &self.fleet.model, filter), Vec::new());
         let row_count = divider.divide_rows(key, &period, RowSelection::All, &mut unsealed_rows)? as i64;
         divider.builder.find_occlusions(self.fleet, self.now);
-        let (run, last_arrival) = (divider.builder.take_run(), read_last_arrival(self.snapshot)?.cast_signed());
+        let (mut run, last_arrival) = (divider.builder.take_run(), read_last_arrival(self.snapshot)?.cast_signed());
+        run.header.build_id = rand::random_range(1..u64::MAX);
         let retraction_hash = self.rules.compute_hash(key, &period, last_arrival, &run.header);
         let change_count = replaced.iter().map(|run| run.change_count).sum();
         Ok(BuiltRun { key, period, row_count, change_count, last_arrival, retraction_hash, run, unsealed_rows })
@@ -167,6 +167,16 @@ impl RunSealer {
     pub fn new(store: Store, limits: RunLimits) -> Self {
         let (arrival_counts, due_keys) = Default::default();
         Self { store, limits, rules: None, pass_cursor: None, last_arrival: 0, arrival_counts, due_keys }
+    }
+
+    /// Returns a number that grows with each new payload and header.
+    pub fn read_last_arrival(&self) -> Result<u64> {
+        self.store.read_index(read_last_arrival)
+    }
+
+    /// Returns whether a query has been slowed by a key that has no step yet.
+    pub fn has_requests(&self) -> bool {
+        !self.store.volume().requested_run_keys.lock().is_empty()
     }
 
     /// Declares or builds at most one run, and waits for its commit. `now` affects only the speed of queries.

@@ -9,7 +9,7 @@ use cairn_model::chunk::ChunkHashes;
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::NodeId;
 use cairn_model::frame::Frame;
-use cairn_model::observation::Header;
+use cairn_model::observation::{Header, Metadata};
 use cairn_model::transfer::TransferClass;
 use cairn_node::fleet::{Bundle, Keyring};
 use cairn_store::{Store, StoreConfig, StoreError};
@@ -30,6 +30,9 @@ const INDEX_CACHE_BYTES: u64 = 2 << 30;
 /// An origin holds its own observations in custody, whatever the class.
 pub type PrefillTarget<'a> = (&'a str, &'a (dyn Fn(usize) -> Option<TransferClass> + Sync));
 
+/// Changes the metadata of a row, for what a scenario cannot say.
+type MetadataEditor = Box<dyn Fn(&CaptureHistory, usize, &mut Metadata) -> Result<()> + Send + Sync>;
+
 /// Observations that were captured before a cluster starts, by default in one stream per robot.
 pub struct CaptureHistory {
     pub scenario: Scenario,
@@ -37,6 +40,7 @@ pub struct CaptureHistory {
     has_restart_per_capture: bool,
     /// How often the history has been repeated.
     repetition_count: u64,
+    pub edit_metadata: Option<MetadataEditor>,
 }
 
 impl CaptureHistory {
@@ -48,7 +52,7 @@ impl CaptureHistory {
         let sequences = observations.iter().filter_map(|row| counters[row.robot.index()].next()).collect();
         let mut earlier = Scenario { observations, ..scenario.clone() };
         earlier.settings.start_at = scenario.settings.to_timestamp(-scenario.settings.duration_s);
-        Self { scenario: earlier, sequences, has_restart_per_capture: false, repetition_count: 0 }
+        Self { scenario: earlier, sequences, has_restart_per_capture: false, repetition_count: 0, edit_metadata: None }
     }
 
     /// Gives each observation a stream of its own.
@@ -75,7 +79,9 @@ impl CaptureHistory {
     /// Returns the header and the payload of `row`.
     pub fn build_observation(&self, row: usize) -> Result<(Header, Vec<u8>)> {
         let payload = generate_payload(row as u32, self.scenario.observations[row].size_bytes);
-        Ok((Header::for_payload(build_metadata(&self.scenario, row as u32)?, &payload), payload))
+        let mut metadata = build_metadata(&self.scenario, row as u32)?;
+        self.edit_metadata.iter().try_for_each(|edit| edit(self, row, &mut metadata))?;
+        Ok((Header::for_payload(metadata, &payload), payload))
     }
 
     /// Creates the fleet of `scenario` in `state_directory`, unless it is there, and adds to the stores of `targets`.

@@ -15,7 +15,7 @@ use rand::prelude::*;
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
 
-use self::history::{HALF_SIZE_M, build_rectangle, build_scenario, draw_track, to_degrees};
+use self::history::{HALF_SIZE_M, Mix, build_rectangle, build_scenario, draw_track, to_degrees};
 use crate::archive::{build_import_bodies, measure_import_rate};
 use crate::support::*;
 
@@ -36,6 +36,8 @@ pub struct Arguments {
     days: f64,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    #[command(flatten)]
+    mix: Mix,
     /// The node that holds them: station-0 or robot-0
     #[arg(long, default_value = "station-0")]
     node: String,
@@ -100,9 +102,11 @@ impl Bench<'_> {
         let bodies = [
             ("area", json!({"area": "busy", "limit": 20})),
             ("since 3 days", json!({"area": "busy", "limit": 20, "since": get_time(3.0)})),
+            ("since 1 day", json!({"area": "busy", "limit": 20, "since": get_time(1.0)})),
             ("since half", json!({"area": "busy", "limit": 20, "since": get_time(self.arguments.days / 2.0)})),
             ("kind scan", json!({"area": "busy", "limit": 20, "kinds": ["terrain_scan"]})),
             ("kind hole", json!({"area": "busy", "limit": 20, "kinds": ["thaw_hole"]})),
+            ("include", json!({"area": "busy", "limit": 20, "include": ["missing", "cells"]})),
             ("adjacent", json!({"area": "adjacent", "limit": 20})),
             ("quiet", json!({"area": "quiet"})),
             ("empty", json!({"area": "empty"})),
@@ -221,7 +225,8 @@ pub async fn measure_valley(arguments: &Arguments, executable: &Path) -> Result<
     let is_filled = filled_path.exists();
     let mut scenario =
         build_scenario(if is_filled { 0 } else { arguments.observations }, arguments.days, arguments.seed)?;
-    let history = CaptureHistory::split_from(&mut scenario);
+    let (mut history, mix) = (CaptureHistory::split_from(&mut scenario), arguments.mix);
+    history.edit_metadata = Some(Box::new(move |history, row, metadata| mix.edit_metadata(history, row, metadata)));
     if !is_filled {
         history.prefill_stores(directory, &scenario, &[(&arguments.node, &|_| Some(Delivery))])?;
         std::fs::write(filled_path, "")?;

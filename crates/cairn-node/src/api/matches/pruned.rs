@@ -1,15 +1,18 @@
 //! Ranks a station's long history from its runs. The result equals that of [`super::exhaustive`], at the cost of the items
-//! that decide the answer. Each kind is pruned on a thread of its own.
+//! that decide the answer.
+
+use std::mem;
 
 use cairn_model::item_run::{EssentialItems, Pruner, RunQuery, SelectedItem};
-use cairn_model::ranking::{Candidates, Correction, Maxima, Members, Omissions, Ranking, Steps};
-use cairn_store::{AreaScan, RunPages, RunScan, RunSource, SharedSnapshot, StoreError};
+use cairn_model::ranking::{Candidates, CorrectionStatus, Maxima, Members, Omissions, Ranking, Repeats, Steps};
+use cairn_store::{AreaScan, RunScan, RunSource, SharedSnapshot, StoreError};
 
+use super::run_threads::RunThreads;
 use super::{MAX_CANDIDATE_COUNT, RankedArea, RankingInput};
-use super::{add_scanned_item, collect_payload_aliases, convert_corrections, refuse_candidates};
-use crate::api::coverage::{add_summaries, build_summary_filter, list_predecessors};
+use super::{add_scanned_item, collect_payload_aliases, refuse_candidates};
+use crate::api::coverage::{add_summaries, build_summary_filter};
 use crate::api::problem::ApiResult;
-use crate::api::query_threads::{map_in_parallel, run_in_parallel};
+use crate::api::query_threads::{THREAD_COUNT, run_in_parallel};
 
 /// A selected item takes about as long to read and rank as this many rows.
 const ROWS_PER_ITEM: usize = 2;
@@ -22,9 +25,11 @@ pub fn rank_area(input: &RankingInput) -> ApiResult<RankedArea> {
 /// The candidates so far, with their rows.
 struct Selection<'a, 'b> {
     input: &'a RankingInput<'a>,
-    pruners: Vec<Pruner<'a, RunPages<'a, SharedSnapshot<'b>>>>,
+    threads: &'a RunThreads<'a, 'b>,
+    pruners: Vec<Pruner<'a>>,
     candidates: Candidates<'a>,
     scan: AreaScan,
+    previous_steps: Option<Steps>,
 }
 
 impl Selection<'_, '_> {
@@ -54,55 +59,77 @@ impl Selection<'_, '_> {
         omissions
     }
 
-    /// Ranks `first_members`, and then again with more candidates, until no omitted item could change the ranking. The added
-    /// scans are redundant, so `maxima` stay the same.
-    fn complete_ranking(
-        &mut self,
-        first_members: &Members,
-        corrections: &[Correction],
-        maxima: &Maxima,
-    ) -> ApiResult<Ranking> {
-        let (mut later_members, mut previous_items) = (None, None);
-        loop {
-            let members = later_members.as_ref().unwrap_or(first_members);
-            let ranking = members.rank_items();
-            let (steps, previous_count) = (Steps::new(&self.candidates, members, &ranking), self.scan.rows.len());
-            let is_unchanged = previous_items.as_ref() == Some(&ranking.items);
-            for contenders in
-                map_in_parallel(&mut self.pruners, |pruner| pruner.select_contenders(&steps, is_unchanged))?
-            {
-                self.add_items(&contenders?)?;
+    /// Returns whether there were any.
+    fn add_contenders(&mut self, steps: Steps) -> ApiResult<bool> {
+        let is_unchanged = self.previous_steps.as_ref().is_some_and(|previous| previous.has_same_thresholds(&steps));
+        let pruners = Vec::from_iter(self.pruners.iter_mut().filter(|pruner| pruner.may_have_contenders(is_unchanged)));
+        let tasks = pruners.iter().flat_map(|pruner| (0..THREAD_COUNT).map(move |index| (&**pruner, index)));
+        let shards = self.threads.run_tasks(tasks, |reader, (pruner, index)| {
+            pruner.find_contenders(reader, &steps, (index, THREAD_COUNT))
+        })?;
+        let mut shards = shards.into_iter();
+        let tasks = pruners.into_iter().map(|pruner| (pruner, Vec::from_iter(shards.by_ref().take(THREAD_COUNT))));
+        let selected =
+            self.threads.run_tasks(tasks, |reader, (pruner, shards)| pruner.select_contenders(reader, shards))?;
+        selected.iter().try_for_each(|items| self.add_items(items))?;
+        self.candidates.set_omissions(self.collect_omissions());
+        self.previous_steps = Some(steps);
+        Ok(selected.iter().any(|items| !items.is_empty()))
+    }
+
+    /// Ranks the candidates, and adds those that could change the result. Returns that if there is none.
+    fn run_round(&mut self, maxima: &Maxima) -> ApiResult<Option<Ranking>> {
+        let members =
+            Members::from_findings(self.candidates.clone(), &[], maxima.clone(), self.candidates.find_repeats());
+        let ranking = members.rank_items();
+        Ok((!self.add_contenders(Steps::new(&self.candidates, &members, &ranking))?).then_some(ranking))
+    }
+
+    /// Call it with the essential candidates. Further ones are hidden, so they change neither the maxima nor the coverage.
+    fn complete_ranking(&mut self) -> ApiResult<Ranking> {
+        let essentials = self.candidates.clone();
+        // Under a limit the maxima seldom change the contenders, and finding them takes as long as a round.
+        let is_limited = self.input.query.limit.is_some_and(|limit| limit < self.scan.rows.len());
+        let run_early_round = || is_limited.then(|| self.run_round(&Maxima::default())).transpose();
+        let (early_ranking, maxima) = run_in_parallel(run_early_round, || essentials.find_maxima())?;
+        early_ranking?;
+        let run_rounds = || loop {
+            if let Some(ranking) = self.run_round(&maxima)? {
+                return ApiResult::Ok(ranking);
             }
-            if self.scan.rows.len() == previous_count {
-                return Ok(ranking);
-            }
-            previous_items = Some(ranking.items);
-            self.candidates.set_omissions(self.collect_omissions());
-            let repeats = self.candidates.find_repeats();
-            later_members = Some(Members::from_findings(self.candidates.clone(), corrections, maxima.clone(), repeats));
-        }
+        };
+        let compute_coverage =
+            || Members::from_findings(essentials, &[], maxima.clone(), Repeats::default()).compute_coverage();
+        let (ranking, coverage) = run_in_parallel(run_rounds, compute_coverage)?;
+        Ok(Ranking { coverage, ..ranking? })
     }
 }
 
-fn rank_runs(input: &RankingInput, run_scan: RunScan, source: &RunSource<SharedSnapshot>) -> ApiResult<RankedArea> {
-    let &RankingInput { store, fleet, area, query, now, filter, .. } = input;
-    let RunScan { items, mut scan, reached_region, headers } = run_scan;
-    scan.corrections.retain(|correction| correction.is_effective(now));
-    let (corrections, mut known) = (convert_corrections(&scan.corrections), input.create_known());
-    known.supersede_ids(list_predecessors(&scan.corrections, now));
-    let mut candidates = Candidates::for_area(area, fleet, query, now);
+fn rank_runs(input: &RankingInput, mut run_scan: RunScan, source: &RunSource<SharedSnapshot>) -> ApiResult<RankedArea> {
+    let &RankingInput { store, fleet, area, query, now, filter, pruning_limits, .. } = input;
+    let run_query =
+        RunQuery::new((area, &run_scan.reached_region), fleet, query, now, mem::take(&mut run_scan.headers))
+            .with_limits(pruning_limits);
+    let threads = RunThreads { run_query: &run_query, source, retractions: &fleet.retractions, now };
+    let has_distinct_kind =
+        query.kinds.as_ref().is_none_or(|kinds| kinds.iter().any(|kind| fleet.model.is_distinct(Some(*kind))));
+    let prepare_points = || has_distinct_kind.then(|| run_query.get_sample_positions());
+    let (surveys, corrections) = run_in_parallel(|| threads.survey_runs(&run_scan), prepare_points)?.0?;
+    let is_corrected = |id_prefix: &u64| corrections.get_status(*id_prefix) != CorrectionStatus::Uncorrected;
+    let (RunScan { items, scan, .. }, mut known) = (run_scan, input.create_known());
+    known.supersede_ids(items.iter().map(|scanned| scanned.item.id_prefix).filter(is_corrected));
+    let mut candidates = Candidates::for_area(area, fleet, query, now).with_corrections(corrections.clone());
     items.into_iter().for_each(|scanned| add_scanned_item(&mut candidates, &mut known, &scanned));
 
-    let run_query = RunQuery::new((area, reached_region), fleet, query, now, headers);
-    let kinds = run_query.list_kinds();
     let has_summaries =
         query.kinds.as_ref().is_none_or(|kinds| kinds.iter().any(|kind| !fleet.model.is_distinct(Some(*kind))));
-    let pruners = kinds.into_iter().map(|kind| Pruner::new(&run_query, kind, source.open_pages())).collect();
-    let mut selection = Selection { input, pruners, candidates, scan };
-    let select_essentials = || map_in_parallel(&mut selection.pruners, Pruner::select_essentials);
+    let pruners = Pruner::create_all(&run_query, &surveys);
+    let mut selection = Selection { input, threads: &threads, pruners, candidates, scan, previous_steps: None };
+    let select_essentials =
+        || threads.run_tasks(&mut selection.pruners, |reader, pruner| pruner.select_essentials(reader));
     let list_summaries = || if has_summaries { source.list_unheld_summaries(area, filter) } else { Ok(Vec::new()) };
     let (essentials, summaries) = run_in_parallel(select_essentials, list_summaries)?;
-    let (essentials, mut summaries) = (essentials?.into_iter().collect::<Result<Vec<_>, _>>()?, summaries?);
+    let (essentials, mut summaries) = (essentials?, summaries?);
     for (index, EssentialItems { items, covered_positions }) in essentials.iter().enumerate() {
         selection.add_items(items)?;
         if let Some(kind) = selection.pruners[index].kind {
@@ -114,24 +141,17 @@ fn rank_runs(input: &RankingInput, run_scan: RunScan, source: &RunSource<SharedS
     selection.candidates.set_omissions(omissions);
 
     let compute_amounts = move || {
-        for selected in essentials.iter().flat_map(|essentials| &essentials.items) {
-            known.add_match(&selected.item, selected.get_footprint(), true);
-        }
+        let selected = essentials.iter().flat_map(|essentials| &essentials.items);
+        known.supersede_ids(selected.clone().map(|selected| selected.item.id_prefix).filter(is_corrected));
+        selected.for_each(|selected| known.add_match(&selected.item, selected.get_footprint(), true));
         let mut is_match = build_summary_filter(area, filter);
         summaries.retain(|summary| known.accepts_summary(summary, filter.captured_since) && is_match(summary));
         add_summaries(&mut known, store, &summaries, filter, now).map(|()| known.compute_amounts())
     };
-    let compute_ranking = || -> ApiResult<_> {
-        let candidates = &selection.candidates;
-        let (maxima, repeats) = run_in_parallel(|| candidates.find_maxima(), || candidates.find_repeats())?;
-        let members = Members::from_findings(candidates.clone(), &corrections, maxima.clone(), repeats);
-        // Further candidates change only the ranking.
-        let complete_ranking = || selection.complete_ranking(&members, &corrections, &maxima);
-        let (ranking, coverage) = run_in_parallel(complete_ranking, || members.compute_coverage())?;
-        Ok(Ranking { coverage, ..ranking? })
-    };
-    let (ranking, amounts) = run_in_parallel(compute_ranking, compute_amounts)?;
-    let (ranking, scan) = (ranking?, selection.scan);
+    let (ranking, amounts) = run_in_parallel(|| selection.complete_ranking(), compute_amounts)?;
+    let (ranking, mut scan) = (ranking?, selection.scan);
+    let listed_ids = ranking.items.iter().chain(&ranking.pending).map(|ranked| scan.rows[ranked.index].id_prefix);
+    scan.corrections = threads.find_corrections(listed_ids.filter(is_corrected).collect())?;
     let listed = collect_payload_aliases(&scan, ranking.items.iter().map(|ranked| ranked.index));
     Ok(RankedArea { ranking, listed, scan, amounts: amounts? })
 }

@@ -1,12 +1,14 @@
 //! The ranking from runs, against the exhaustive one and against the definition of value.
 
+mod bounded_work;
 mod history;
 mod watches;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::f64::consts::TAU;
 use std::ops::Range;
 
+use cairn_client::Include;
 use cairn_model::fleet::Area;
 use cairn_model::grid::Cell;
 use cairn_model::item::Item;
@@ -20,8 +22,9 @@ use cairn_store::{RunLimits, RunSealer, SealerProgress};
 use geo::{Coord, LineString, MultiPolygon, Polygon};
 use rand::prelude::*;
 
-use self::history::{History, NOW, STATION};
+use self::history::{History, Mix, NOW, STATION};
 use super::*;
+use crate::api::missing::{IncludedMembers, KnownRequest};
 
 fn draw_ring(history: &mut History, centre_m: [f64; 2], radius_m: f64) -> LineString {
     let vertex_count = *[4, 7, 40].choose(&mut history.rng).unwrap();
@@ -88,7 +91,8 @@ fn create_input<'a>(
 ) -> RankingInput<'a> {
     let (store, fleet, upload_gap) = (&history.store, &history.fleet, UploadGap::default());
     let filter = build_filter(fleet, query, excluded);
-    RankingInput { store, node: STATION, fleet, area, query, now: NOW, upload_gap, filter, meter }
+    let pruning_limits = PruningLimits { min_compacted_count: history.min_compacted_count, ..PruningLimits::default() };
+    RankingInput { store, node: STATION, fleet, area, query, now: NOW, upload_gap, filter, meter, pruning_limits }
 }
 
 #[track_caller]
@@ -116,7 +120,13 @@ fn assert_equal_answers(actual: &RankedArea, expected: &RankedArea, context: &st
     }
     assert_eq!(actual.ranking.is_truncated, expected.ranking.is_truncated, "{context}");
     assert_eq!(actual.ranking.coverage, expected.ranking.coverage, "{context}");
-    assert_eq!((&actual.listed, &actual.scan.corrections), (&expected.listed, &expected.scan.corrections), "{context}");
+    let [actual_corrections, expected_corrections] = [actual, expected].map(|RankedArea { ranking, scan, .. }| {
+        let ids = HashSet::<_>::from_iter(
+            ranking.items.iter().chain(&ranking.pending).map(|it| scan.rows[it.index].id_prefix),
+        );
+        Vec::from_iter(scan.corrections.iter().filter(|correction| ids.contains(&correction.predecessor_prefix)))
+    });
+    assert_eq!((&actual.listed, actual_corrections), (&expected.listed, expected_corrections), "{context}");
     for (actual_amounts, expected_amounts) in actual.amounts.iter().zip(&expected.amounts) {
         assert_equal_amounts(actual_amounts.known, expected_amounts.known, context);
         assert_equal_amounts(actual_amounts.on_board, expected_amounts.on_board, context);
@@ -197,6 +207,17 @@ fn lists_other_redundant_scans(history: &History, input: &RankingInput) -> bool 
     pruned != exhaustive
 }
 
+/// Returns the members from runs and from all rows. Each has the ids of `missing`, and `cells`.
+fn read_included_members(input: &RankingInput, include: &[Include]) -> [serde_json::Value; 2] {
+    let &RankingInput { store, fleet, area, query, filter, now, meter, .. } = input;
+    let request = KnownRequest { store, fleet, area, query, include, filter, now, meter };
+    [request.read_from_runs().ok().unwrap(), request.read_exhaustively(None).ok().unwrap().unwrap()].map(|known| {
+        let IncludedMembers { missing, cells, is_truncated } = IncludedMembers::from_known(request, &known);
+        let ids = missing.map(|missing| Vec::from_iter(missing.into_iter().map(|feature| feature.id)));
+        serde_json::json!([ids, cells, is_truncated])
+    })
+}
+
 fn change_history(history: &mut History) {
     match history.rng.random_range(0..4) {
         0 => history.change_manifest(),
@@ -211,10 +232,10 @@ fn seal_all_runs(sealer: &mut RunSealer) {
 }
 
 /// Queries meet every state of the runs: missing, declared, built, changed during their build, and outdated by a manifest.
-fn check_seeded_histories(seeds: Range<u64>) {
+fn check_seeded_histories(seeds: Range<u64>, create_history: fn(u64) -> History) {
     let (max_inexact_count, mut inexact_count) = ((seeds.end - seeds.start) / 10, 0);
     for seed in seeds {
-        let mut history = History::new(seed);
+        let mut history = create_history(seed);
         let max_run_row_count = *[150, 600, 1 << 16].choose(&mut history.rng).unwrap();
         let mut sealer =
             RunSealer::new(history.store.clone(), RunLimits { max_direct_row_count: 32, max_run_row_count });
@@ -243,6 +264,10 @@ fn check_seeded_histories(seeds: Range<u64>) {
                 }
                 if query_index == 0 {
                     assert_defined_values(&history, &input, &actual, &context);
+                } else if query_index == 1 {
+                    let include = [&[Include::Missing][..], &[Include::Cells], &[Include::Missing, Include::Cells]];
+                    let [actual, expected] = read_included_members(&input, include[round % 3]);
+                    assert!(actual == expected, "the included members differ: {context}");
                 }
             }
         }
@@ -253,7 +278,12 @@ fn check_seeded_histories(seeds: Range<u64>) {
 
 #[test]
 fn runs_give_the_exhaustive_answer_on_changing_histories() {
-    check_seeded_histories(0..8);
+    check_seeded_histories(0..8, History::new);
+}
+
+#[test]
+fn runs_give_the_exhaustive_answer_with_many_corrections_wide_footprints_and_thin_lines() {
+    check_seeded_histories(0..6, History::with_drawn_mix);
 }
 
 #[test]
@@ -261,7 +291,9 @@ fn runs_give_the_exhaustive_answer_on_changing_histories() {
 fn runs_give_the_exhaustive_answer_on_many_histories() {
     let seeds = std::env::var("CAIRN_SEEDS").unwrap_or("8..200".into());
     let (start, end) = seeds.split_once("..").unwrap();
-    check_seeded_histories(start.parse().unwrap()..end.parse().unwrap());
+    for create_history in [History::with_drawn_mix, History::new] {
+        check_seeded_histories(start.parse().unwrap()..end.parse().unwrap(), create_history);
+    }
 }
 
 #[test]

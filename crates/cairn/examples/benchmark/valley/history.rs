@@ -2,9 +2,12 @@
 
 use anyhow::Result;
 use cairn_model::fleet::{Area, NodeId};
+use cairn_model::footprint::Outline;
 use cairn_model::geometry::parse_geometry;
 use cairn_model::grid::Position;
+use cairn_model::observation::Metadata;
 use cairn_model::value::KindId;
+use cairn_testbed::cluster::CaptureHistory;
 use cairn_testbed::generate::{GenerateOptions, generate_scenario};
 use cairn_testbed::scenario::{Observation, Scenario};
 use rand::prelude::*;
@@ -20,6 +23,43 @@ const VISIT_S: f64 = 9000.0;
 /// The name of each valley, its offset across the first one, and its observations as a share of the first one's.
 pub const VALLEYS: [(&str, f64, f64); 4] =
     [("busy", 0.0, 1.0), ("adjacent", -2000.0, 0.1), ("quiet", 30_000.0, 0.0005), ("empty", 60_000.0, 0.0)];
+
+/// The shares of the observations that are not small discs of their own.
+#[derive(clap::Args, Clone, Copy)]
+pub struct Mix {
+    /// The share that corrects one of the last 20,000 observations, with its kind and footprint
+    #[arg(long, default_value_t = 0.0)]
+    correction_share: f64,
+    /// The share with a radius of 300 to 2,000 m
+    #[arg(long, default_value_t = 0.0)]
+    wide_share: f64,
+    /// The share of strips that are 20 m wide
+    #[arg(long, default_value_t = 0.0)]
+    line_share: f64,
+}
+
+impl Mix {
+    pub fn edit_metadata(self, history: &CaptureHistory, row: usize, metadata: &mut Metadata) -> Result<()> {
+        let mut rng = StdRng::seed_from_u64(row as u64);
+        if row > 0 && rng.random_bool(self.correction_share) {
+            let (header, _) = history.build_observation(rng.random_range(row.saturating_sub(20_000)..row))?;
+            let (source, captured_at) = (metadata.source.clone(), metadata.captured_at);
+            *metadata = Metadata { source, captured_at, supersedes: vec![header.compute_id()?], ..header.metadata };
+        } else if rng.random_bool(self.wide_share) {
+            metadata.radius_mm = (300_000.0 * (2000.0_f64 / 300.0).powf(rng.random())) as u32;
+        } else if rng.random_bool(self.line_share) {
+            let (position, (sine, cosine)) = (metadata.position, rng.random_range(0.0..7.0_f64).sin_cos());
+            let degrees = f64::from(metadata.radius_mm) / 1000.0 / METRES_PER_DEGREE;
+            let [lat, lon] = [degrees * sine, degrees * cosine / position.lat().to_radians().cos()];
+            let vertices = [-1.0, 1.0]
+                .map(|sign| Position::from_degrees(position.lat() + sign * lat, position.lon() + sign * lon));
+            let outline = Outline::Line { vertices: vertices.into_iter().collect::<Result<_, _>>()?, width_mm: 20_000 };
+            metadata.radius_mm = (outline.compute_radius_m(position) * 1000.0).ceil() as u32;
+            metadata.outline = Some(outline);
+        }
+        Ok(())
+    }
+}
 
 /// Returns the longitude and latitude of a point, given in metres along and across the first valley from its centre.
 pub fn to_degrees([along_m, across_m]: [f64; 2]) -> [f64; 2] {

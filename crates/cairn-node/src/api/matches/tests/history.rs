@@ -12,6 +12,7 @@ use cairn_model::footprint::Outline;
 use cairn_model::frame::Frame;
 use cairn_model::grid::{Position, Resolution};
 use cairn_model::header_storage::HeaderWrite;
+use cairn_model::item_run::PruningLimits;
 use cairn_model::observation::{DEFAULT_MEDIA_TYPE, Header, Metadata};
 use cairn_model::record::Signer;
 use cairn_model::shape::METRES_PER_DEGREE;
@@ -54,7 +55,19 @@ pub struct Stored {
     pub is_held: bool,
 }
 
+/// The shares of the observations that are drawn otherwise, beyond the few of every history.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Mix {
+    /// Most of these correct a recent observation at its position, and so form chains.
+    pub correction_share: f64,
+    pub wide_share: f64,
+    pub thin_line_share: f64,
+}
+
 pub struct History {
+    pub mix: Mix,
+    /// See [`PruningLimits::min_compacted_count`].
+    pub min_compacted_count: usize,
     pub rng: StdRng,
     pub fleet: Fleet,
     pub store: Store,
@@ -105,10 +118,58 @@ impl History {
             origin: Coord { x: lon + rng.random_range(0.0..0.001), y: lat + rng.random_range(0.0..0.1) },
             store: Store::open(&config).unwrap().0,
             stored: Vec::new(),
+            mix: Mix::default(),
+            min_compacted_count: PruningLimits::default().min_compacted_count,
             _directory: directory,
             rng,
             fleet,
             span_ms,
+        }
+    }
+
+    pub fn with_drawn_mix(seed: u64) -> Self {
+        let mut history = Self::new(seed + (1 << 32));
+        // Each combination of two comes once in three seeds.
+        let [correction_share, wide_share, thin_line_share] = [0, 1, 2]
+            .map(|index| if seed % 3 == index { 0.0 } else { *[0.02, 0.3, 0.8].choose(&mut history.rng).unwrap() });
+        Self { mix: Mix { correction_share, wide_share, thin_line_share }, min_compacted_count: 64, ..history }
+    }
+
+    /// Without a share, it draws no random number.
+    fn draw_flag(&mut self, share: f64) -> bool {
+        share > 0.0 && self.rng.random_bool(share)
+    }
+
+    /// Changes `metadata`, which has its position at `point`, as [`Self::mix`] says.
+    fn apply_mix(&mut self, metadata: &mut Metadata, point: [f64; 2]) {
+        let (is_wide, is_thin) = (self.draw_flag(self.mix.wide_share), self.draw_flag(self.mix.thin_line_share));
+        if is_wide || is_thin {
+            let radius_m = if is_wide { 300.0 * 28_f64.powf(self.rng.random::<f64>().powi(3)) } else { 100.0 };
+            let point = self.draw_point(point, if is_wide { radius_m } else { 0.0 });
+            let vertices = [(); 3].map(|()| self.draw_point(point, radius_m));
+            let vertices = vertices.map(|point| Position::from_coord(self.to_coord(point))).into();
+            metadata.position = Position::from_coord(self.to_coord(point));
+            metadata.outline = match self.rng.random_range(0..8) {
+                _ if is_thin => Some(Outline::Line { vertices, width_mm: self.rng.random_range(0..20_000) }),
+                0 => Some(Outline::Polygon { rings: vec![vertices] }),
+                _ => None,
+            };
+            let radius_m = metadata.outline.as_ref().map_or(radius_m, |it| it.compute_radius_m(metadata.position));
+            metadata.radius_mm = (radius_m * 1000.0) as u32;
+        }
+        if !self.draw_flag(self.mix.correction_share) {
+            return;
+        }
+        let (recent, count) = (&self.stored[self.stored.len().saturating_sub(8)..], self.rng.random_range(1..3));
+        let predecessors = Vec::from_iter(recent.sample(&mut self.rng, count).map(|stored| &stored.envelope));
+        metadata.supersedes = predecessors.iter().map(|envelope| envelope.id()).collect();
+        metadata.supersedes.sort_unstable();
+        metadata.supersedes.dedup();
+        if let Some(envelope) = predecessors.first().filter(|_| self.rng.random_ratio(9, 10)) {
+            let Metadata { kind, position, outline, radius_mm, captured_at, .. } = envelope.header().metadata.clone();
+            (metadata.kind, metadata.position, metadata.outline) = (kind, position, outline);
+            metadata.radius_mm = if metadata.outline.is_none() && self.rng.random() { 0 } else { radius_mm };
+            metadata.captured_at = captured_at + self.rng.random_range(0..=(NOW - captured_at).max(0) / 8);
         }
     }
 
@@ -164,7 +225,7 @@ impl History {
         };
         let is_correction = self.rng.random_ratio(1, 80);
         let predecessor = self.stored.choose(&mut self.rng).filter(|_| is_correction);
-        Metadata {
+        let mut metadata = Metadata {
             source: self.fleet.nodes[source.index()].name.clone(),
             captured_at: NOW - age_ms,
             kind: kind.into(),
@@ -179,7 +240,9 @@ impl History {
             properties: String::new(),
             outline,
             supersedes: predecessor.map(|stored| stored.envelope.id()).into_iter().collect(),
-        }
+        };
+        self.apply_mix(&mut metadata, point);
+        metadata
     }
 
     /// Adds observations whose payloads are not held yet. A few repeat the id of another, or correct a recent one.
