@@ -35,7 +35,7 @@ pub fn adopt_packs(reader: &BucketReader, store: &Store) -> Result<Vec<anyhow::E
         Ok(())
     };
     let prepare_pack = |stored, entries| store.prepare_pack(stored, entries);
-    let skip_causes = read_packs(reader, |hash| matches!(is_known(hash), Ok(true)), prepare_pack, add_pack)?;
+    let skip_causes = read_packs(reader, |hash| matches!(is_known(hash), Ok(true)), |_| None, prepare_pack, add_pack)?;
     if !batch.is_empty() {
         store.adopt_packs(batch)?;
     }
@@ -44,10 +44,11 @@ pub fn adopt_packs(reader: &BucketReader, store: &Store) -> Result<Vec<anyhow::E
 
 /// Runs `prepare_pack` on many threads for each pack that is not known, and passes the results to `add_pack`. The newest
 /// comes first, so that one which replaced a damaged pack takes precedence. It skips the packs that cannot be listed or read
-/// while the location works, and returns their errors.
+/// while the location works, and returns their errors. It makes no request for an undamaged pack that `reuse_pack` provides.
 pub fn read_packs<Prepared: Send>(
     reader: &BucketReader,
     is_known: impl Fn(&blake3::Hash) -> bool,
+    reuse_pack: impl Fn(&ListedPack) -> Option<Prepared> + Sync,
     prepare_pack: impl Fn(StoredPack, Vec<PackEntry>) -> Prepared + Sync,
     mut add_pack: impl FnMut(Prepared) -> Result<()>,
 ) -> Result<Vec<anyhow::Error>> {
@@ -57,8 +58,12 @@ pub fn read_packs<Prepared: Send>(
     let mut skip_causes = Vec::from_iter(listing.error.map(anyhow::Error::from));
     let marked_hashes: HashSet<_> = list_marked_packs(bucket)?.into_iter().collect();
     let read_pack = |pack: &ListedPack| {
-        let (stored, entries) = read_entries(bucket, pack, marked_hashes.contains(&pack.hash))
-            .with_context(|| format!("cannot index {}", pack.get_name()))?;
+        let is_damaged = marked_hashes.contains(&pack.hash);
+        if !is_damaged && let Some(prepared) = reuse_pack(pack) {
+            return Ok(prepared);
+        }
+        let (stored, entries) =
+            read_entries(bucket, pack, is_damaged).with_context(|| format!("cannot index {}", pack.get_name()))?;
         Ok(prepare_pack(stored, entries))
     };
     let (started_at, mut logged_at, mut done_count) = (Instant::now(), Instant::now(), 0);

@@ -20,6 +20,7 @@ use crate::checked_contents::CheckedContents;
 use crate::claim::{ClaimError, Connection, Owner, connect_location, find_bound_claim};
 use crate::loss_declaration::{has_declaration, remove_declaration};
 use crate::manifests::{ManifestFile, read_newest_manifest, upload_manifest};
+use crate::objects::ListedPack;
 use crate::pack_links::PackLinks;
 use crate::reader::BucketReader;
 use crate::verification::read_clock_ms;
@@ -234,19 +235,25 @@ impl Archive {
     /// Passes the archive's packs to the rebuild of the index, and returns whether those were all. It gives up once an attempt
     /// has added none, so that an outage does not withhold the local payloads. [`Self::synchronize_index`] adopts the rest.
     pub fn add_packs(&self, builder: &mut IndexBuilder) -> Result<bool, StoreError> {
-        let mut added_hashes = HashSet::new();
+        let (mut added_hashes, preparer) = (HashSet::new(), builder.begin_packs()?);
+        let reuse_pack = |pack: &ListedPack| {
+            let is_listed = |stored: &StoredPack| {
+                pack.size_bytes == Some(stored.size_bytes) && pack.index_hashes.contains(&stored.index_hash)
+            };
+            Some((pack.hash, preparer.reuse_rows(&pack.hash, is_listed)?))
+        };
+        let prepare_pack = |stored: StoredPack, entries| (stored.hash, preparer.prepare_rows(stored, entries));
         while self.reader.is_connected() {
             let (known_hashes, mut builder_result) = (added_hashes.clone(), Ok(()));
-            let prepare_pack =
-                |stored: StoredPack, entries| (stored.hash, self.store.prepare_pack_rows(stored, entries));
             let add_pack = |(hash, rows)| {
                 added_hashes.insert(hash);
                 builder_result = builder.add_pack(rows);
                 Ok(builder_result.clone()?)
             };
-            let result = read_packs(&self.reader, |hash| known_hashes.contains(hash), prepare_pack, add_pack)
-                .and_then(|skip_causes| skip_causes.into_iter().next().map_or(Ok(()), Err))
-                .and_then(|()| Ok(self.reader.confirm_location()?));
+            let result =
+                read_packs(&self.reader, |hash| known_hashes.contains(hash), reuse_pack, prepare_pack, add_pack)
+                    .and_then(|skip_causes| skip_causes.into_iter().next().map_or(Ok(()), Err))
+                    .and_then(|()| Ok(self.reader.confirm_location()?));
             builder_result?;
             let Err(error) = result else { return Ok(true) };
             tracing::warn!("the rebuild cannot read every pack: {error:#}");

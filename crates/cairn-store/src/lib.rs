@@ -81,7 +81,7 @@ pub use packs::{
 pub use parallel::map_in_parallel;
 pub use payload::PayloadReader;
 pub use quarantine::QuarantineSummary;
-pub use rebuild::{IndexBuilder, PackRows, RebuildLimits, RebuildProgress};
+pub use rebuild::{IndexBuilder, PackPreparer, PackRows, RebuildLimits, RebuildProgress};
 pub use repair::{RepairReport, check_directory, repair_directory, visit_indexed_packs};
 pub use runs::{RunLimits, RunPages, RunScan, RunSealer, RunSource, SealerProgress, SharedSnapshot};
 pub use scrub::{DamageReport, ScrubReport};

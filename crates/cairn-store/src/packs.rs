@@ -27,7 +27,7 @@ use rusqlite::{Connection, Params};
 pub use self::adoption::{PreparedPack, insert_further_copy, insert_pack};
 use self::checks::record_damaged_object;
 pub use self::checks::{CheckSummary, mark_unverified, record_packed_removal, request_other_copies};
-pub use self::format::{PackEntry, PackScan, scan_pack};
+pub use self::format::{PackEntry, PackScan, fills_pack, scan_pack};
 pub use self::outage::Outage;
 pub use self::release::count_damaged_payloads;
 pub use self::upload::{BuiltPack, PackPlan, Planning};
@@ -106,7 +106,7 @@ pub fn get_pack_offset(address: u64) -> u64 {
 }
 
 /// Returns the bounds of the pack's addresses, as the parameters of `address >= ? AND address < ?`.
-fn get_address_parameters(number: u32) -> [i64; 2] {
+pub fn get_address_parameters(number: u32) -> [i64; 2] {
     let addresses = get_pack_addresses(number);
     [addresses.start, addresses.end].map(u64::cast_signed)
 }

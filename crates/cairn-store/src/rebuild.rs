@@ -4,13 +4,15 @@
 //!    index takes new payloads, at addresses above all earlier records. To the state machine, the older ones are lost, and
 //!    [`cairn_model::storage::RestoredState::is_rebuilding`] keeps it catching up.
 //! 2. The `builder` verifies the older records on many threads, takes the packs' records from its caller, and fills a new
-//!    index in the directory `rebuilt`. It frees nothing, and leaves whatever is not a whole record as a gap.
+//!    index in the directory `rebuilt`. It frees nothing, and leaves whatever is not a whole record as a gap. What the
+//!    `damaged_index` still lists is not read again.
 //! 3. The next opening `merge`s the interim index into the new one, and an ordinary recovery examines the gaps.
 //!
 //! A crash in step 2 or during the merge repeats step 2. A robot, a satellite, a repair, a small store, one that lacks a
 //! segment file and one on a nearly full disk rebuild the index before the opening returns; see [`crate::recovery`].
 
 mod builder;
+mod damaged_index;
 mod loader;
 mod merge;
 mod segment_scan;
@@ -24,7 +26,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 
-pub use self::builder::{IndexBuilder, PackRows};
+pub use self::builder::{IndexBuilder, PackPreparer, PackRows};
+use self::damaged_index::keep_damaged_index;
 pub use self::merge::{install_merged_index, merge_interim_index};
 use self::segment_scan::find_records_end;
 pub use self::state::{
@@ -34,12 +37,14 @@ pub use self::state::{
 use crate::config::StoreConfig;
 use crate::directory::{read_record_footprint_bytes, sync_directory};
 use crate::error::{Result, StoreError, ignore_not_found};
+use crate::index::file::IndexFile;
 use crate::record::Records;
 use crate::recovery::Salvage;
 use crate::store::Store;
 use crate::upgrade::measure_available_bytes;
 
 const BUILD_DIRECTORY: &str = "rebuilt";
+const DAMAGED_DIRECTORY: &str = "damaged";
 /// An opening that finds this many failed merges rebuilds the index itself.
 pub const MAX_MERGE_COUNT: u32 = 3;
 /// The free space that a build needs beyond its index, its sort and the new payloads' first minutes.
@@ -90,21 +95,30 @@ impl Rebuild {
     }
 }
 
-/// Returns the state of a new interim index, or `None` if the opening must rebuild the index itself. The old index, of
-/// `old_index_bytes`, has been deleted.
-pub fn plan_interim_index(
+/// Removes the damaged index. Returns the state of a new interim index, or `None` if the opening must rebuild the index itself.
+pub fn plan_rebuild(
     config: &StoreConfig,
     records: &Records,
     salvage: &Salvage,
-    old_index_bytes: u64,
+    damaged_file: &mut IndexFile,
+    may_defer: bool,
 ) -> Result<Option<InterimState>> {
     // The sorted rows take a third of the index's size.
-    let spare_bytes = measure_available_bytes(&config.directory).saturating_sub(old_index_bytes + old_index_bytes / 3);
-    if !config.get_profile().is_archive
-        || records.segments.find_end_address()? < config.rebuild_limits.min_background_bytes
-        || salvage.has_absent_ranges()
-        || spare_bytes < MIN_SPARE_BYTES
-    {
+    let build_bytes = damaged_file.read_size_bytes().unwrap_or(0) * 4 / 3;
+    let measure_spare_bytes = || measure_available_bytes(&config.directory).saturating_sub(build_bytes);
+    let may_defer = may_defer
+        && config.get_profile().is_archive
+        && records.segments.find_end_address()? >= config.rebuild_limits.min_background_bytes
+        && !salvage.has_absent_ranges();
+    if !may_defer || measure_spare_bytes() < build_bytes + MIN_SPARE_BYTES {
+        remove_directory(&config.directory, DAMAGED_DIRECTORY)?;
+    } else if damaged_file.has_checksums() {
+        keep_damaged_index(&config.directory)?;
+    }
+    damaged_file.delete_files()?;
+    remove_directory(&config.directory, BUILD_DIRECTORY)?;
+    let spare_bytes = measure_spare_bytes();
+    if !may_defer || spare_bytes < MIN_SPARE_BYTES {
         return Ok(None);
     }
     Ok(Some(InterimState {
@@ -117,9 +131,14 @@ pub fn plan_interim_index(
     }))
 }
 
-/// First makes the rename of its index durable, if there was one.
-pub fn remove_build_directory(data_directory: &Path) -> io::Result<()> {
-    let path = data_directory.join(BUILD_DIRECTORY);
+/// For an opening whose index is complete.
+pub fn remove_rebuild_files(data_directory: &Path) -> io::Result<()> {
+    [BUILD_DIRECTORY, DAMAGED_DIRECTORY].into_iter().try_for_each(|name| remove_directory(data_directory, name))
+}
+
+/// First makes any rename out of it durable.
+fn remove_directory(data_directory: &Path, name: &str) -> io::Result<()> {
+    let path = data_directory.join(name);
     if path.is_dir() {
         sync_directory(data_directory)?;
         ignore_not_found(fs::remove_dir_all(path))?;

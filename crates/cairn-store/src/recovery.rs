@@ -70,7 +70,7 @@ use crate::packs::read_archive_state;
 use crate::quarantine::{CONTROL_RECORDS_FILE, MISSING_RECORDS_FILE};
 use crate::rebuild::{
     INTERIM_ENTRY_KEY, InterimState, MAX_MERGE_COUNT, UNEXAMINED_ENTRY_KEY, install_merged_index, merge_interim_index,
-    plan_interim_index, read_interim_state, read_unexamined_state, remove_build_directory,
+    plan_rebuild, read_interim_state, read_unexamined_state, remove_rebuild_files,
 };
 use crate::record::{Location, RecordHead, Records};
 use crate::retention::index_record;
@@ -180,11 +180,7 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
                 reload_index_files(&config.directory);
                 let salvage = Salvage::prepare(&directory, &index_file, &records, is_forced)?;
                 directory.write_identity()?;
-                let old_index_bytes = index_file.read_size_bytes().unwrap_or(0);
-                index_file.delete_files()?;
-                remove_build_directory(&config.directory)?;
-                let plan_interim = || plan_interim_index(config, &records, &salvage, old_index_bytes);
-                let interim = (may_defer && !is_disk_full).then(plan_interim).transpose()?.flatten();
+                let interim = plan_rebuild(config, &records, &salvage, &mut index_file, may_defer && !is_disk_full)?;
                 Recovery { is_disk_full, ..Recovery::new(config, &directory, &records, &index_file)? }
                     .rebuild_index(&salvage, interim)
             };
@@ -217,7 +213,7 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
     finish_rebuild(&config.directory)?;
     forget_freed_records(&config.directory)?;
     if interim.is_none() {
-        remove_build_directory(&config.directory)?;
+        remove_rebuild_files(&config.directory)?;
     }
     committer.volume.directory.refill_reserved_space();
     Ok(RecoveredStore { committer, index_file, state, rebuild_cause, missing_count })

@@ -50,6 +50,14 @@ pub fn append_head(pack: &mut Vec<u8>, head: RecordHead) -> PackEntry {
     PackEntry { envelope: head.envelope, record_offset: location.address as u32 }
 }
 
+/// Returns whether `entries`, in this order, are all the records of a pack of `size_bytes`.
+pub fn fills_pack(entries: &[PackEntry], size_bytes: u64) -> bool {
+    let add_record = |offset, entry: &PackEntry| {
+        (offset == u64::from(entry.record_offset)).then(|| entry.get_location().get_end_address())
+    };
+    entries.iter().try_fold(PACK_HEADER_BYTES as u64, add_record) == Some(size_bytes)
+}
+
 #[derive(Debug, Default)]
 pub struct PackScan {
     /// The records whose payloads match their ids. Their signatures are not checked.

@@ -3,16 +3,18 @@
 use std::fs;
 use std::io;
 use std::ops::Range;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 
+use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
 use cairn_model::storage::{StorageClass, Transaction, get_allocated_bytes};
 use prost::Message as _;
 
+use super::damaged_index::{DamagedIndex, ListedEntries};
 use super::loader::{Loader, PreparedRow};
 use super::segment_scan::{list_slices, visit_slice};
 use super::state::{AddressRange, INTERIM_ENTRY_KEY, InterimState, UNEXAMINED_ENTRY_KEY, UnexaminedState};
-use super::{BUILD_DIRECTORY, Rebuild, remove_build_directory};
+use super::{BUILD_DIRECTORY, Rebuild, remove_directory};
 use crate::directory::sync_directory;
 use crate::error::Result;
 use crate::index::row::find_row;
@@ -29,6 +31,34 @@ const MAX_THREAD_COUNT: usize = 12;
 pub struct PackRows {
     stored: StoredPack,
     rows: Vec<PreparedRow>,
+    verified_at: Option<Timestamp>,
+}
+
+/// Prepares packs for an [`IndexBuilder`], on any thread.
+#[derive(Clone)]
+pub struct PackPreparer<'a> {
+    store: &'a Store,
+    damaged_index: Option<Arc<DamagedIndex>>,
+    /// That of the archive to which the store is bound.
+    claim_id: Option<String>,
+}
+
+impl PackPreparer<'_> {
+    pub fn prepare_rows(&self, stored: StoredPack, entries: Vec<PackEntry>) -> PackRows {
+        let fleet = self.store.volume().get_fleet();
+        let prepare_row = |entry: PackEntry| {
+            PreparedRow::new(entry.envelope, entry.record_offset.into(), StorageClass::Custody, &fleet)
+        };
+        PackRows { stored, rows: entries.into_iter().map(prepare_row).collect(), verified_at: None }
+    }
+
+    /// Returns the pack's rows if the damaged index has them all, and `is_listed` accepts its description of the pack.
+    pub fn reuse_rows(&self, hash: &blake3::Hash, is_listed: impl FnOnce(&StoredPack) -> bool) -> Option<PackRows> {
+        let listed =
+            self.damaged_index.as_ref()?.find_pack(hash, self.claim_id.as_deref(), &self.store.volume().records)?;
+        let ListedEntries { stored, entries, verified_at } = listed;
+        is_listed(&stored).then(|| PackRows { verified_at, ..self.prepare_rows(stored, entries) })
+    }
 }
 
 /// After an error, it is of no further use.
@@ -37,8 +67,11 @@ pub struct IndexBuilder<'a> {
     rebuild: &'a Rebuild,
     loader: Loader,
     unexamined: UnexaminedState,
-    /// The payloads whose only copy is in a pack.
-    packed: AliasSet,
+    damaged_index: Option<Arc<DamagedIndex>>,
+    /// That of the archive whose packs it has.
+    claim_id: Option<String>,
+    /// The payloads whose only copy is in a pack that has not been verified.
+    unverified: AliasSet,
 }
 
 impl Store {
@@ -55,7 +88,7 @@ impl Store {
         if let Err(error) = &result {
             rebuild.progress.lock().error = Some(error.to_string());
             // The disk may be full. An opening checks the directory before it uses it.
-            let _ = remove_build_directory(&self.volume().directory.path);
+            let _ = remove_directory(&self.volume().directory.path, BUILD_DIRECTORY);
         }
         result
     }
@@ -64,7 +97,7 @@ impl Store {
         let volume = self.volume();
         // The last commit of an earlier builder may have taken effect although it has failed.
         self.write_interim_state(rebuild.state)?;
-        remove_build_directory(&volume.directory.path)?;
+        remove_directory(&volume.directory.path, BUILD_DIRECTORY)?;
         let directory = volume.directory.path.join(BUILD_DIRECTORY);
         fs::create_dir(&directory)?;
         let InterimState { end_address, is_salvage_complete, .. } = rebuild.state;
@@ -73,16 +106,10 @@ impl Store {
             rebuild,
             loader: Loader::create(&rebuild.config, &directory, &volume.records)?,
             unexamined: UnexaminedState { gaps: Vec::new(), end_address, missing_bytes: 0, is_salvage_complete },
-            packed: AliasSet::new(),
+            damaged_index: DamagedIndex::open(&volume.directory.path).map(Arc::new),
+            claim_id: None,
+            unverified: AliasSet::new(),
         })
-    }
-
-    pub fn prepare_pack_rows(&self, stored: StoredPack, entries: Vec<PackEntry>) -> PackRows {
-        let fleet = self.volume().get_fleet();
-        let prepare_row = |entry: PackEntry| {
-            PreparedRow::new(entry.envelope, entry.record_offset.into(), StorageClass::Custody, &fleet)
-        };
-        PackRows { stored, rows: entries.into_iter().map(prepare_row).collect() }
     }
 
     fn write_interim_state(&self, state: InterimState) -> Result<()> {
@@ -93,13 +120,25 @@ impl Store {
     }
 }
 
-impl IndexBuilder<'_> {
+impl<'a> IndexBuilder<'a> {
+    /// Call it once, when the store is bound to the archive whose packs follow.
+    pub fn begin_packs(&mut self) -> Result<PackPreparer<'a>> {
+        self.claim_id = self.store.read_archive_state()?.binding.and_then(|binding| binding.claim_id);
+        Ok(PackPreparer {
+            store: self.store,
+            damaged_index: self.damaged_index.clone(),
+            claim_id: self.claim_id.clone(),
+        })
+    }
+
     fn add_segments(&mut self) -> Result<()> {
         let (records, fleet) = (&self.store.volume().records, self.store.volume().get_fleet());
         let (rebuild, end_address) = (self.rebuild, self.unexamined.end_address);
+        let damaged_index = self.damaged_index.clone();
         let prepare_slice = |slice: &Range<u64>| {
+            let listed_rows = damaged_index.as_ref().map(|index| index.list_local_rows(slice)).unwrap_or_default();
             let mut rows = Vec::new();
-            visit_slice(records, slice.clone(), end_address, |head| {
+            visit_slice(records, slice.clone(), end_address, &listed_rows, |head| {
                 rows.push(PreparedRow::new(head.envelope, head.location.address, head.class, &fleet))
             })
             .map(|()| rows)
@@ -142,12 +181,16 @@ impl IndexBuilder<'_> {
         for row in pack.rows {
             let (alias, address) = (row.location.alias, get_pack_addresses(number).start + row.location.address);
             if self.loader.add_row(&row, address)? {
-                self.packed.insert(alias);
+                self.unverified.extend(pack.verified_at.is_none().then_some(alias));
                 packed_count += 1;
                 footprint_bytes += get_allocated_bytes(row.location.size_bytes);
             } else if let Some(first_row) = find_row(&self.loader.index.connection, alias)? {
                 insert_further_copy(&self.loader.index.connection, &first_row, &row.envelope, address)?;
             }
+        }
+        if let Some(verified_at) = pack.verified_at {
+            let sql = "UPDATE packs SET verified_at = ?, due_at = NULL WHERE number = ?";
+            self.loader.index.connection.prepare_cached(sql)?.execute((verified_at, number))?;
         }
         add_packed_totals(&self.loader.index.connection, packed_count, footprint_bytes.cast_signed())?;
         self.report_progress()
@@ -155,9 +198,9 @@ impl IndexBuilder<'_> {
 
     fn finish_index(self, has_all_packs: bool) -> Result<()> {
         let (connection, directory) = (&self.loader.index.connection, &self.store.volume().directory.path);
-        mark_unverified(connection, &self.packed)?;
-        let claim_id = self.store.read_archive_state()?.binding.and_then(|binding| binding.claim_id);
-        connection.execute("UPDATE archive_state SET claim_id = ?, is_synchronized = ?", (claim_id, has_all_packs))?;
+        mark_unverified(connection, &self.unverified)?;
+        connection
+            .execute("UPDATE archive_state SET claim_id = ?, is_synchronized = ?", (&self.claim_id, has_all_packs))?;
         let entry = (UNEXAMINED_ENTRY_KEY, self.unexamined.encode_to_vec());
         connection.execute("INSERT INTO entries VALUES (?, ?)", entry)?;
         self.loader.finish_tables(|| self.rebuild.check_cancellation())?;

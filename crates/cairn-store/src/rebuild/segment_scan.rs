@@ -9,9 +9,13 @@ use std::ops::Range;
 use cairn_model::observation::MAX_PAYLOAD_BYTES;
 
 use crate::error::Result;
+use crate::index::row::PayloadRow;
+use crate::payload_store::PayloadStore;
 use crate::record::{RecordHead, Records};
 
 const MIN_TAIL_BYTES: u64 = 1 << 20;
+/// Up to this mean size of its records, a slice is read whole for its heads.
+const MAX_READ_THROUGH_BYTES: u64 = 32 << 10;
 
 /// Returns an aligned address after every record in the segments. The last one may be partial, and end after its file.
 pub fn find_records_end(records: &Records) -> Result<u64> {
@@ -40,17 +44,36 @@ pub fn list_slices(records: &Records, end_address: u64, slice_bytes: u64) -> Res
     Ok(slices)
 }
 
-/// Passes the whole records that start in `slice`, and end by `end_address`, to `visit`.
+/// Passes the whole records that start in `slice`, and end by `end_address`, to `visit`. It reads no payload of `listed_rows`,
+/// which an earlier index had as whole, and which are in order of address.
 pub fn visit_slice(
     records: &Records,
-    mut slice: Range<u64>,
+    slice: Range<u64>,
     end_address: u64,
+    listed_rows: &[PayloadRow],
     mut visit: impl FnMut(RecordHead),
 ) -> Result<()> {
-    let records = records.bypass_cache(end_address);
-    while let Some(head) = records.find_record_starting_in(slice.clone(), end_address, &mut Vec::new())? {
-        slice.start = records.get_range(&head.location).end;
-        visit(head);
+    let is_dense = listed_rows.len() as u64 * MAX_READ_THROUGH_BYTES > slice.end - slice.start;
+    let (head_reader, scanner) =
+        (records.bypass_cache(if is_dense { end_address } else { 0 }), records.bypass_cache(end_address));
+    let read_head = |row: &PayloadRow| {
+        head_reader.read_head(&row.location).ok().filter(|head| head.envelope.id().to_prefix() == row.id_prefix)
+    };
+    let mut address = slice.start;
+    for listed in listed_rows.iter().filter_map(read_head).map(Some).chain([None]) {
+        let gap_end = listed.as_ref().map_or(end_address, |head| head.location.address);
+        while let Some(head) =
+            scanner.find_record_starting_in(address..gap_end.min(slice.end), gap_end, &mut Vec::new())?
+        {
+            address = records.get_range(&head.location).end;
+            visit(head);
+        }
+        if let Some(head) = listed {
+            address = address.max(records.get_range(&head.location).end);
+            if slice.contains(&head.location.address) {
+                visit(head);
+            }
+        }
     }
     Ok(())
 }

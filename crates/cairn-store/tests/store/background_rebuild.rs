@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 use std::{fs, io};
 
@@ -14,8 +14,8 @@ use cairn_model::observation::{Header, Metadata};
 use cairn_model::storage::{RestoredState, RetiredStream, Transaction, get_allocated_bytes};
 use cairn_model::transfer::TransferClass::Archive;
 use cairn_store::{
-    BuiltPack, DurableStep, Extraction, ListingFilter, RebuildLimits, Store, StoreError, StoredPack, check_directory,
-    repair_directory,
+    ArchiveBinding, BuiltPack, DurableStep, Extraction, IndexBuilder, ListingFilter, RebuildLimits, Store, StoreError,
+    StoredPack, check_directory, repair_directory,
 };
 use rand::prelude::*;
 use rusqlite::Connection;
@@ -56,7 +56,7 @@ fn finish_rebuild(disk: &Disk) -> (Store, RestoredState) {
     store.rebuild_index(|_| Ok(false)).unwrap();
     drop(store);
     let (store, state) = disk.restore_store();
-    assert!(!state.is_rebuilding && !disk.path().join("rebuilt").exists());
+    assert!(!state.is_rebuilding && !disk.path().join("rebuilt").exists() && !disk.path().join("damaged").exists());
     (store, state)
 }
 
@@ -142,6 +142,22 @@ fn build_pack<'a>(samples: impl IntoIterator<Item = &'a Sample>) -> (StoredPack,
     (StoredPack { hash, index_hash: hash, size_bytes: built.bytes.len() as u64 }, built)
 }
 
+/// Returns the number of packs whose rows the damaged index did not provide.
+fn rebuild_with_packs(store: &Store, packs: &[(StoredPack, BuiltPack)]) -> usize {
+    let mut read_count = 0;
+    let add_packs = |builder: &mut IndexBuilder| {
+        let preparer = builder.begin_packs()?;
+        for (stored, built) in packs {
+            let reused = preparer.reuse_rows(&stored.hash, |listed| listed == stored);
+            read_count += usize::from(reused.is_none());
+            builder.add_pack(reused.unwrap_or_else(|| preparer.prepare_rows(*stored, built.entries.clone())))?;
+        }
+        Ok(true)
+    };
+    store.rebuild_index(add_packs).unwrap();
+    read_count
+}
+
 /// Stores a random part of each sample that has several chunks, and the others whole.
 fn receive_samples<'a>(store: &Store, samples: impl IntoIterator<Item = &'a Sample>, seed: u64) {
     let mut random = StdRng::seed_from_u64(seed);
@@ -194,13 +210,7 @@ fn seeded_histories_give_the_tables_of_a_rebuild_at_the_start() {
         let (store, state) = disk.restore_store();
         assert!(state.is_rebuilding && state.held.is_empty(), "seed {seed}");
         run_station(&store);
-        let add_packs = |builder: &mut cairn_store::IndexBuilder| {
-            for (stored, built) in &packs {
-                builder.add_pack(store.prepare_pack_rows(*stored, built.entries.clone()))?;
-            }
-            Ok(true)
-        };
-        store.rebuild_index(add_packs).unwrap();
+        rebuild_with_packs(&store, &packs);
         drop(store);
 
         let [(store, state), (expected_store, expected_state)] = [&disk, &reference].map(|disk| {
@@ -386,9 +396,7 @@ fn a_new_copy_of_a_packed_payload_stays_and_a_retired_stream_shows_its_older_pay
     let (stream, sequences) = (create_alias(5).stream, [5].iter().collect());
     let retired = vec![RetiredStream { number: 1, stream, sequences, receipts: "receipts".into() }];
     commit_transaction(&store, Transaction { retired: retired.clone(), ..Default::default() }).unwrap();
-    store
-        .rebuild_index(|builder| builder.add_pack(store.prepare_pack_rows(stored, built.entries)).map(|()| true))
-        .unwrap();
+    rebuild_with_packs(&store, &[(stored, built)]);
     drop(store);
     let (store, state) = disk.restore_store();
     assert_eq!((state.held, state.changed_retired_streams), (create_set([0, 1, 2, 5, 6]), retired));
@@ -425,4 +433,93 @@ fn a_record_inside_a_payload_is_not_adopted_and_hides_no_other() {
     assert_eq!(bytes[..8], bytes[4096..4104], "the carrier's payload has that record");
     delete_index(&disk);
     assert_eq!(finish_rebuild(&disk).1.held, create_set([0, 1]));
+}
+
+fn bind_archive(store: &Store, claim_id: &str) {
+    store.bind_archive(ArchiveBinding { location: "archive".into(), claim_id: Some(claim_id.into()) }).unwrap();
+}
+
+/// Returns a closed station with 200 local payloads, and 10 verified packs of 20 each, of which the first is also local.
+fn fill_tiered_disk() -> (Disk, Vec<(StoredPack, BuiltPack)>) {
+    let (mut disk, samples) = (create_disk(), Vec::from_iter((0..380).map(|sequence| Sample::new(sequence, 40_000))));
+    disk.config.rebuild_limits.slice_bytes = 200 << 10;
+    let (store, packs) = (disk.open_store(), Vec::from_iter(samples[180..].chunks(20).map(build_pack)));
+    let (sender, results) = mpsc::channel();
+    for sample in &samples[..200] {
+        let (mut writer, sender) =
+            (store.begin_reception(sample.to_frame(sample.get_range(), Archive)).unwrap(), sender.clone());
+        writer.write_bytes(&sample.payload).unwrap();
+        writer.finish(move |result| sender.send(result).unwrap());
+    }
+    results.iter().take(200).for_each(|result| drop(result.unwrap()));
+    bind_archive(&store, "first");
+    store
+        .adopt_packs(packs.iter().map(|(stored, built)| store.prepare_pack(*stored, built.entries.clone())).collect())
+        .unwrap();
+    (1..=10).for_each(|number| store.record_verification(number, 1000, None).unwrap());
+    (disk, packs)
+}
+
+#[test]
+fn a_damaged_page_costs_the_reading_of_only_its_payloads_and_packs() {
+    let (original, packs) = fill_tiered_disk();
+    let page_count = original.path().join("index.sqlite").metadata().unwrap().len() / 4096;
+    let mut costs = Vec::new();
+    for page in (0..page_count).step_by(5) {
+        let (mut disk, read_bytes) =
+            (copy_disk(&original, original.config.rebuild_limits), Arc::new(AtomicU64::new(0)));
+        let file = fs::File::options().write(true).open(disk.path().join("index.sqlite")).unwrap();
+        file.write_all_at(&[0x5a; 512], page * 4096).unwrap();
+        mark_index_damaged(&disk);
+        let counter = read_bytes.clone();
+        disk.config.read_fault_injector = Some(Arc::new(move |addresses| {
+            counter.fetch_add(addresses.end - addresses.start, Ordering::SeqCst);
+            Ok(())
+        }));
+        let store = disk.open_store();
+        bind_archive(&store, "first");
+        read_bytes.store(0, Ordering::SeqCst);
+        let read_pack_count = rebuild_with_packs(&store, &packs);
+        costs.push((read_bytes.load(Ordering::SeqCst) / 40_000, read_pack_count));
+        drop(store);
+        let (store, state) = disk.restore_store();
+        assert_eq!(state.held, create_set(0..380), "page {page}");
+        assert_eq!(store.summarize_checks().unwrap().due_count as usize, read_pack_count, "page {page}");
+        assert!(store.read_unverified_aliases().unwrap().len() <= 20 * read_pack_count as u64, "page {page}");
+    }
+    // The schema and the roots of a few tables are needed for all rows.
+    let small_count =
+        costs.iter().filter(|(payload_count, pack_count)| *payload_count < 50 && *pack_count <= 2).count();
+    assert!(small_count + 4 >= costs.len() && costs.len() > 15, "{costs:?}");
+    assert!(costs.iter().any(|(_, pack_count)| (1..=2).contains(pack_count)), "{costs:?}");
+}
+
+#[test]
+fn the_damaged_index_vouches_for_no_freed_record_and_for_no_pack_in_doubt() {
+    let (disk, packs) = fill_tiered_disk();
+    let store = disk.open_store();
+    let remove_payload = |store: &Store, sequence| {
+        let deletions = create_set([sequence]);
+        commit_transaction(store, Transaction { to_cache: deletions.clone(), deletions, ..Default::default() })
+            .unwrap();
+    };
+    // The second pack lacks a row although it counts as verified, and the third is due.
+    remove_payload(&store, 205);
+    store.record_verification(2, 1000, None).unwrap();
+    store.request_check(packs[2].0.hash, 1).unwrap();
+    drop(store);
+    let outdated_index = fs::read(disk.path().join("index.sqlite")).unwrap();
+    remove_payload(&disk.open_store(), 7);
+    fs::write(disk.path().join("index.sqlite"), outdated_index).unwrap();
+    mark_index_damaged(&disk);
+    for (claim_id, unverified) in [("first", 200..240), ("second", 200..380)] {
+        let disk = copy_disk(&disk, disk.config.rebuild_limits);
+        let store = disk.open_store();
+        bind_archive(&store, claim_id);
+        assert_eq!(rebuild_with_packs(&store, &packs), 1);
+        drop(store);
+        let (store, state) = disk.restore_store();
+        assert_eq!(state.held, create_set((0..380).filter(|sequence| *sequence != 7)));
+        assert_eq!(store.read_unverified_aliases().unwrap(), create_set(unverified));
+    }
 }
