@@ -20,7 +20,7 @@ use crate::checked_contents::CheckedContents;
 use crate::claim::{ClaimError, Connection, Owner, connect_location, find_bound_claim};
 use crate::loss_declaration::{has_declaration, remove_declaration};
 use crate::manifests::{ManifestFile, read_newest_manifest, upload_manifest};
-use crate::objects::ListedPack;
+use crate::objects::{ListedPack, PACK_DIRECTORY, parse_pack_name};
 use crate::pack_links::PackLinks;
 use crate::reader::BucketReader;
 use crate::verification::read_clock_ms;
@@ -29,6 +29,8 @@ use crate::verification::read_clock_ms;
 const MAX_REPEATED_FAILURE_DURATION: Duration = Duration::from_secs(5);
 /// The worker's retries of this many failed adoptions take 51 s. Packs that fail the next one too count as damaged.
 const MAX_ADOPTION_FAILURE_COUNT: u32 = 8;
+/// A start does not wait for the adoption of a larger archive.
+const MAX_PACK_COUNT_AT_START: usize = 200;
 
 #[derive(Clone, Debug)]
 pub struct ArchiveSettings {
@@ -74,6 +76,7 @@ pub struct Archive {
     /// An operator has declared the packs lost that the next adoption skips.
     accepts_skipped_packs: AtomicBool,
     pack_search: Mutex<PackSearch>,
+    has_postponed_adoption: AtomicBool,
 }
 
 impl Archive {
@@ -92,6 +95,7 @@ impl Archive {
             adoption_failure_count: 0.into(),
             accepts_skipped_packs: false.into(),
             pack_search: Mutex::new(PackSearch::NotListed),
+            has_postponed_adoption: false.into(),
             settings,
         }
     }
@@ -301,10 +305,31 @@ impl Archive {
             log_error(error);
             return Ok(Vec::new());
         }
-        self.synchronize_index().unwrap_or_else(log_error);
+        let has_many_packs = self.has_many_packs_to_compare();
+        self.has_postponed_adoption.store(has_many_packs, Ordering::Relaxed);
+        if !has_many_packs {
+            self.synchronize_index().unwrap_or_else(log_error);
+        }
         self.check_marked_packs().unwrap_or_else(log_error);
         let search = read_newest_manifest(&self.reader.bucket, 0).map_err(|error| log_error(error.into()));
         Ok(search.map(|search| search.files).unwrap_or_default())
+    }
+
+    /// Returns false also after an error, which [`Self::synchronize_index`] then reports.
+    fn has_many_packs_to_compare(&self) -> bool {
+        let mut pack_count = 0;
+        if self.store.read_archive_state().is_ok_and(|state| !state.is_synchronized) && !self.store.is_rebuilding() {
+            let _ = self.reader.bucket.visit_objects(PACK_DIRECTORY, |object| {
+                pack_count += usize::from(parse_pack_name(object.location.as_ref()).is_some());
+                pack_count <= MAX_PACK_COUNT_AT_START
+            });
+        }
+        pack_count > MAX_PACK_COUNT_AT_START
+    }
+
+    /// Returns whether [`Self::connect_at_start`] has left the packs to the worker, because they are many.
+    pub fn has_postponed_adoption(&self) -> bool {
+        self.has_postponed_adoption.load(Ordering::Relaxed)
     }
 
     /// Passes the files of the newest archived manifest to `publish` if its number exceeds `number`, and fails if one may be newer still.

@@ -152,6 +152,22 @@ impl Store {
         self.volume().rebuild.is_some()
     }
 
+    /// Makes the index an interim one from the next opening on, if it is small and lists no pack, as that of a new disk. The
+    /// builder indexes many packs several times faster than [`Self::adopt_packs`]. Returns whether it did so.
+    pub fn request_rebuild(&self) -> Result<bool> {
+        let volume = self.volume();
+        let spare_bytes = measure_available_bytes(&volume.directory.path);
+        if volume.records.segments.find_end_address()? >= RebuildLimits::BACKGROUND.min_background_bytes
+            || spare_bytes < MIN_SPARE_BYTES
+            || self.read_index(|connection| Ok(connection.prepare("SELECT 1 FROM packs")?.exists([])?))?
+        {
+            return Ok(false);
+        }
+        let state =
+            InterimState { is_salvage_complete: true, max_used_bytes: spare_bytes / 2, ..InterimState::default() };
+        self.write_interim_state(state).map(|()| true)
+    }
+
     /// Makes every builder of this opening fail soon.
     pub fn cancel_rebuild(&self) {
         self.volume().rebuild.iter().for_each(|rebuild| rebuild.is_cancelled.store(true, Ordering::Relaxed));

@@ -115,7 +115,7 @@ pub fn open_with_archive(
         let archive = Arc::new(Archive::new(store.clone(), config.open_bucket()?, settings.clone()));
         anyhow::Ok((store, restored, archive))
     };
-    let mut archived_manifest = Vec::new();
+    let (mut archived_manifest, mut has_rebuilt) = (Vec::new(), false);
     let (store, restored, archive, index_rebuild) = loop {
         let (mut store, mut restored, mut archive) = open_store(assembler)?;
         let initial_count = store.read_archive_state()?.packed_count;
@@ -128,6 +128,10 @@ pub fn open_with_archive(
         let previous_fleet = assembler.get_fleet();
         assembler.take_changes();
         store.set_fleet(assembler.get_fleet());
+        if !has_rebuilt && archive.has_postponed_adoption() && store.request_rebuild()? {
+            has_rebuilt = true;
+            continue;
+        }
         if store.read_archive_state()?.packed_count != initial_count
             || assembler.get_fleet().model != previous_fleet.model
         {
@@ -140,7 +144,7 @@ pub fn open_with_archive(
         }
         let source = archive.clone();
         match start_rebuild(&store, move |builder| source.add_packs(builder), &context.request_restart)? {
-            RebuildOutcome::Built => {}
+            RebuildOutcome::Built => has_rebuilt = true,
             RebuildOutcome::Running(index_rebuild) => break (store, restored, archive, index_rebuild),
         }
     };

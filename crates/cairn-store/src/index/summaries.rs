@@ -3,10 +3,11 @@
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{AliasSet, StreamId};
-use rusqlite::{Connection, ToSql};
+use rusqlite::{Connection, ToSql, params_from_iter};
+use rustc_hash::FxHashMap;
 
 use super::write::IndexChange;
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 
 /// The arrival numbers in a window. A listing scans one per read transaction; a longer one would delay checkpoints.
 pub const WINDOW_ARRIVAL_COUNT: i64 = 100_000;
@@ -18,20 +19,57 @@ const MAY_MATCH: &str = "max_time >= :start AND min_time <= :end AND max_lat >= 
     AND (:source IS NULL OR (summaries.stream >> 48) & 65535 = :source)
     AND (:kinds IS NULL OR summaries.kind IN (SELECT value FROM json_each(:kinds)))";
 
+/// The least and the greatest of each column of [`WindowSummaries::add_row`].
+type Bounds = [[i64; 2]; 4];
+
+/// The summaries of one window, as its rows are added.
+#[derive(Default)]
+pub struct WindowSummaries {
+    /// By stream and kind.
+    bounds: FxHashMap<i64, Vec<(String, Bounds)>>,
+}
+
+impl WindowSummaries {
+    /// `columns` are the capture time, the latitude, the longitude and the sequence.
+    pub fn add_row(&mut self, stream: i64, kind: &str, columns: [i64; 4]) {
+        let kinds = self.bounds.entry(stream).or_default();
+        let Some((_, bounds)) = kinds.iter_mut().find(|(name, _)| name == kind) else {
+            return kinds.push((kind.into(), columns.map(|value| [value; 2])));
+        };
+        for ([min, max], value) in bounds.iter_mut().zip(columns) {
+            (*min, *max) = (value.min(*min), value.max(*max));
+        }
+    }
+
+    /// The window has the arrivals from `first` to [`WINDOW_ARRIVAL_COUNT`] later.
+    pub fn insert_rows(self, connection: &Connection, first: i64) -> Result<()> {
+        let mut statement = connection.prepare("INSERT INTO summaries VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)")?;
+        for (stream, kinds) in self.bounds {
+            for (kind, bounds) in kinds {
+                let key: [&dyn ToSql; 4] = [&(first + WINDOW_ARRIVAL_COUNT), &stream, &kind, &first];
+                let bounds = bounds.as_flattened().iter().map(|value| value as &dyn ToSql);
+                statement.execute(params_from_iter(key.into_iter().chain(bounds)))?;
+            }
+        }
+        Ok(())
+    }
+}
+
 /// Summarizes the oldest window that lacks a summary, if it is complete.
 pub fn summarize_window(change: &IndexChange) -> Result<()> {
     let sql = "SELECT min(arrival) FROM payloads WHERE arrival > (SELECT ifnull(max(last_arrival), 0) FROM summaries)";
     let first: Option<i64> = change.connection.prepare_cached(sql)?.query_row([], |row| row.get(0))?;
-    if let Some(first) = first.filter(|first| first + WINDOW_ARRIVAL_COUNT <= change.state.generation) {
-        change.connection.execute(
-            "INSERT INTO summaries SELECT ?2, stream, kind, ?1, min(captured_at), max(captured_at),
-                                          min(lat_e7), max(lat_e7), min(lon_e7), max(lon_e7),
-                                          min(sequence), max(sequence)
-             FROM payloads WHERE arrival BETWEEN ?1 AND ?2 GROUP BY 2, 3",
-            [first, first + WINDOW_ARRIVAL_COUNT],
-        )?;
+    let Some(first) = first.filter(|first| first + WINDOW_ARRIVAL_COUNT <= change.state.generation) else {
+        return Ok(());
+    };
+    let sql = "SELECT stream, kind, captured_at, lat_e7, lon_e7, sequence FROM payloads WHERE arrival BETWEEN ? AND ?";
+    let (mut statement, mut summaries) = (change.connection.prepare(sql)?, WindowSummaries::default());
+    let mut rows = statement.query([first, first + WINDOW_ARRIVAL_COUNT])?;
+    while let Some(row) = rows.next()? {
+        let kind = row.get_ref(1)?.as_str().map_err(StoreError::from_index_damage)?;
+        summaries.add_row(row.get(0)?, kind, [row.get(2)?, row.get(3)?, row.get(4)?, row.get(5)?]);
     }
-    Ok(())
+    summaries.insert_rows(change.connection, first)
 }
 
 /// Returns a superset of the payloads that were captured from `min_captured_at` on. Only rows without a summary are read.

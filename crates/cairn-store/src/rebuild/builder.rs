@@ -112,7 +112,7 @@ impl Store {
         })
     }
 
-    fn write_interim_state(&self, state: InterimState) -> Result<()> {
+    pub(super) fn write_interim_state(&self, state: InterimState) -> Result<()> {
         let (entries, (sender, receiver)) =
             (vec![(INTERIM_ENTRY_KEY.into(), Some(state.encode_to_vec().into()))], mpsc::channel());
         self.commit_transaction(Transaction { entries, ..Default::default() }, move |result| drop(sender.send(result)));

@@ -8,16 +8,17 @@ use std::path::Path;
 use cairn_model::alias::AliasSet;
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::Fleet;
+use cairn_model::observation::Metadata;
 use cairn_model::storage::{StorageClass, get_allocated_bytes};
-use rusqlite::Connection;
+use rusqlite::{Connection, ToSql};
 
-use super::sorter::Sorter;
+use super::sorter::{SortKey, Sorter};
 use crate::config::StoreConfig;
 use crate::error::Result;
 use crate::index::file::IndexFile;
 use crate::index::row::PayloadRow;
 use crate::index::streams::mark_live;
-use crate::index::summaries::{WINDOW_ARRIVAL_COUNT, summarize_window};
+use crate::index::summaries::{WINDOW_ARRIVAL_COUNT, WindowSummaries};
 use crate::index::tiles::SpatialRows;
 use crate::index::write::{Index, IndexChange, insert_payload_row, split_into_words};
 use crate::record::{Location, Records};
@@ -25,7 +26,9 @@ use crate::record::{Location, Records};
 const CACHE_BYTES: u64 = 128 << 20;
 const MAX_SORTED_BATCH_BYTES: usize = 64 << 20;
 /// Each commit syncs the file, so that its dirty pages delay no sync of the node for long.
-const COMMIT_ROW_COUNT: u64 = 1 << 18;
+const COMMIT_ROW_COUNT: usize = 1 << 18;
+/// Within one statement, SQLite appends to a B-tree without searching it from its root.
+const STATEMENT_ROW_COUNT: usize = 256;
 const ID_INDEX: &str = "payloads_by_id";
 
 /// A whole payload whose spatial rows have been computed. That takes longer than inserting them, and any thread can do it.
@@ -44,13 +47,39 @@ impl PreparedRow {
     }
 }
 
-/// Divides a long series of insertions into transactions.
-fn count_insertion(connection: &Connection, count: &mut u64) -> Result<()> {
-    *count += 1;
-    if count.is_multiple_of(COMMIT_ROW_COUNT) {
+fn commit_if_due(connection: &Connection, inserted_count: usize) -> Result<()> {
+    if inserted_count.is_multiple_of(COMMIT_ROW_COUNT) {
         connection.execute_batch("COMMIT; BEGIN")?;
     }
     Ok(())
+}
+
+/// Fills the empty `table`, whose columns are the first `column_count` of a key and its value. `visit_key` sees each key.
+fn insert_sorted_rows(
+    connection: &Connection,
+    (table, column_count): (&str, usize),
+    sorter: Sorter,
+    mut visit_key: impl FnMut(&SortKey) -> Result<()>,
+) -> Result<()> {
+    let prepare_statement = |row_count| {
+        let row = format!("({})", vec!["?"; column_count].join(", "));
+        connection.prepare(&format!("INSERT INTO {table} VALUES {}", vec![row; row_count].join(", ")))
+    };
+    let (mut statement, mut inserted_count) = (prepare_statement(STATEMENT_ROW_COUNT)?, 0);
+    sorter.visit_rows(STATEMENT_ROW_COUNT, |rows| {
+        if rows.len() < STATEMENT_ROW_COUNT {
+            statement = prepare_statement(rows.len())?;
+        }
+        for (row_index, (key, value)) in rows.iter().enumerate() {
+            visit_key(key)?;
+            let columns: [&dyn ToSql; 4] = [&key[0], &key[1], &key[2], &&value[..]];
+            for (index, column) in (row_index * column_count + 1..).zip(&columns[..column_count]) {
+                statement.raw_bind_parameter(index, column)?;
+            }
+        }
+        inserted_count += statement.raw_execute()?;
+        commit_if_due(connection, inserted_count)
+    })
 }
 
 pub struct Loader {
@@ -58,7 +87,7 @@ pub struct Loader {
     pub index: Index,
     pub stored: AliasSet,
     custody: AliasSet,
-    row_count: u64,
+    summaries: WindowSummaries,
     tile_sorter: Sorter,
     id_sorter: Sorter,
     id_index_sql: String,
@@ -85,7 +114,7 @@ impl Loader {
             index,
             stored: AliasSet::new(),
             custody: AliasSet::new(),
-            row_count: 0,
+            summaries: WindowSummaries::default(),
             tile_sorter: Sorter::create(directory, MAX_SORTED_BATCH_BYTES)?,
             id_sorter: Sorter::create(directory, MAX_SORTED_BATCH_BYTES)?,
             id_index_sql,
@@ -102,7 +131,7 @@ impl Loader {
         if !self.stored.insert(location.alias) {
             return Ok(false);
         }
-        let Index { connection, state, profile, .. } = &mut self.index;
+        let Index { connection, state, .. } = &mut self.index;
         state.generation += 1;
         state.footprint_bytes += get_allocated_bytes(location.size_bytes);
         let (arrival, row) = (state.generation, PayloadRow::new(state.generation, envelope, address, None));
@@ -112,26 +141,22 @@ impl Loader {
         }
         self.id_sorter.add_row([row.id_prefix.cast_signed(), arrival, 0], &[])?;
         spatial_rows.insert_successor(connection, arrival)?;
-        if arrival % WINDOW_ARRIVAL_COUNT == 0 {
-            summarize_window(&IndexChange { connection, state: *state, profile: *profile })?;
+        let (Metadata { kind, captured_at, position, .. }, alias) = (&envelope.header().metadata, location.alias);
+        let columns = [*captured_at, position.lat_e7.into(), position.lon_e7.into(), alias.sequence.into()];
+        self.summaries.add_row(alias.stream.0.cast_signed(), kind, columns);
+        if arrival % (WINDOW_ARRIVAL_COUNT + 1) == 0 {
+            std::mem::take(&mut self.summaries).insert_rows(connection, arrival - WINDOW_ARRIVAL_COUNT)?;
         }
-        count_insertion(connection, &mut self.row_count).map(|()| true)
+        commit_if_due(connection, arrival as usize).map(|()| true)
     }
 
     /// Writes the remaining tables, and syncs the file. An error of `check_cancellation` ends it.
     pub fn finish_tables(self, check_cancellation: impl Fn() -> Result<()>) -> Result<()> {
-        let (Index { connection, state, .. }, mut insertion_count) = (&self.index, 0);
-        let mut insert_tile = connection.prepare("INSERT INTO tiles VALUES (?, ?, ?, ?)")?;
-        self.tile_sorter.visit_rows(|[key, captured_at, arrival], value| {
-            insert_tile.execute((key, captured_at, arrival, value))?;
-            count_insertion(connection, &mut insertion_count).and_then(|()| check_cancellation())
-        })?;
-        let mut insert_id = connection.prepare(&format!("INSERT INTO {ID_INDEX} VALUES (?, ?)"))?;
-        let (mut previous_prefix, mut repeat_count) = (None, 0);
-        self.id_sorter.visit_rows(|[id_prefix, arrival, _], _| {
-            repeat_count += i64::from(previous_prefix.replace(id_prefix) == Some(id_prefix));
-            insert_id.execute([id_prefix, arrival])?;
-            count_insertion(connection, &mut insertion_count).and_then(|()| check_cancellation())
+        let (Index { connection, state, .. }, mut previous_prefix, mut repeat_count) = (&self.index, None, 0);
+        insert_sorted_rows(connection, ("tiles", 4), self.tile_sorter, |_| check_cancellation())?;
+        insert_sorted_rows(connection, (ID_INDEX, 2), self.id_sorter, |[id_prefix, ..]| {
+            repeat_count += i64::from(previous_prefix.replace(*id_prefix) == Some(*id_prefix));
+            check_cancellation()
         })?;
         let mut insert_word = connection.prepare("INSERT INTO alias_words VALUES (?, ?, ?, 0)")?;
         split_into_words(&self.stored).try_for_each(|word| insert_word.execute(word).map(drop))?;

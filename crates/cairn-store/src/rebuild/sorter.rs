@@ -122,25 +122,33 @@ impl Sorter {
         Ok(())
     }
 
-    /// Passes all rows to `visit` in the order of their keys.
-    pub fn visit_rows(mut self, mut visit: impl FnMut(SortKey, &[u8]) -> Result<()>) -> Result<()> {
+    /// Passes all rows to `visit` in the order of their keys, `chunk_row_count` at a time and then any remainder.
+    pub fn visit_rows(
+        mut self,
+        chunk_row_count: usize,
+        mut visit: impl FnMut(&[(SortKey, Bytes)]) -> Result<()>,
+    ) -> Result<()> {
         self.start_write()?;
         self.finish_write()?;
         let create_reader = |blocks: Vec<Block>| BatchReader { blocks: blocks.into_iter(), remainder: Bytes::new() };
         let mut readers: Vec<_> = self.written_batches.into_iter().map(create_reader).collect();
-        let mut next_keys = BinaryHeap::new();
+        let (mut next_keys, mut chunk) = (BinaryHeap::new(), Vec::new());
         for (index, reader) in readers.iter_mut().enumerate() {
             next_keys.extend(reader.read_key(&self.file)?.map(|key| Reverse((key, index))));
         }
         while let Some(mut lowest) = next_keys.peek_mut() {
             let Reverse((key, index)) = *lowest;
-            visit(key, &readers[index].take_value())?;
+            chunk.push((key, readers[index].take_value()));
             match readers[index].read_key(&self.file)? {
                 Some(key) => *lowest = Reverse((key, index)),
                 None => drop(PeekMut::pop(lowest)),
             }
+            if chunk.len() == chunk_row_count {
+                visit(&chunk)?;
+                chunk.clear();
+            }
         }
-        Ok(())
+        if chunk.is_empty() { Ok(()) } else { visit(&chunk) }
     }
 }
 
@@ -164,11 +172,11 @@ mod tests {
         for max_batch_bytes in [1000, 300_000, 1 << 20] {
             let (directory, mut sorted) = (tempfile::tempdir().unwrap(), Vec::new());
             let (sorter, mut expected) = fill_sorter(directory.path(), max_batch_bytes);
-            let add_row = |key, value: &[u8]| {
-                sorted.push((key, value.to_vec()));
+            let add_rows = |rows: &[(SortKey, Bytes)]| {
+                sorted.extend(rows.iter().map(|(key, value)| (*key, value.to_vec())));
                 Ok(())
             };
-            sorter.visit_rows(add_row).unwrap();
+            sorter.visit_rows(64, add_rows).unwrap();
             expected.sort();
             assert!(sorted == expected, "max_batch_bytes {max_batch_bytes}");
         }
@@ -181,6 +189,6 @@ mod tests {
         sorter.finish_write().unwrap();
         let size_bytes = sorter.file.metadata().unwrap().len();
         sorter.file.set_len(size_bytes - 1).and_then(|()| sorter.file.set_len(size_bytes)).unwrap();
-        assert!(sorter.visit_rows(|_, _| Ok(())).unwrap_err().to_string().contains("other bytes"));
+        assert!(sorter.visit_rows(1, |_| Ok(())).unwrap_err().to_string().contains("other bytes"));
     }
 }

@@ -14,7 +14,7 @@ pub const UNEXAMINED_ENTRY_KEY: &[u8] = b"\0unexamined";
 /// Marks an interim index.
 #[derive(Clone, Copy, Message)]
 pub struct InterimState {
-    /// The index has no row below this address, and no byte below it is written or freed.
+    /// The index lacks the records below this address, and no byte below it is written or freed.
     #[prost(uint64, tag = "1")]
     pub end_address: u64,
     /// A lower bound of the footprint of the whole records below `end_address`.

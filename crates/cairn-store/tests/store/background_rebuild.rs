@@ -182,7 +182,8 @@ fn seeded_histories_give_the_tables_of_a_rebuild_at_the_start() {
             .unwrap();
         set_entry(&store, "old").unwrap();
         drop(store);
-        if seed % 3 == 0 {
+        // A payload that the damaged index lists is left to the scrub.
+        if seed % 4 == 0 {
             disk.corrupt_byte(
                 local[..10].iter().rfind(|sample| check_sample(&disk.open_store(), sample).is_ok()).unwrap(),
                 0,
@@ -522,4 +523,33 @@ fn the_damaged_index_vouches_for_no_freed_record_and_for_no_pack_in_doubt() {
         assert_eq!(state.held, create_set((0..380).filter(|sequence| *sequence != 7)));
         assert_eq!(store.read_unverified_aliases().unwrap(), create_set(unverified));
     }
+}
+
+/// Only so many rows have summaries.
+#[test]
+fn a_large_index_has_the_summaries_of_its_rows() {
+    let disk = fill_disk();
+    delete_index(&disk);
+    let (store, mut random) = (disk.open_store(), StdRng::seed_from_u64(1));
+    let create_observation = |sequence| {
+        let position =
+            Position::from_degrees(random.random_range(68.0..69.0), random.random_range(-150.0..-149.0)).unwrap();
+        let kind = ["thaw_hole", "note"].choose(&mut random).unwrap().to_string();
+        let header =
+            Header::for_payload(Metadata { position, kind, radius_mm: 0, ..create_metadata(random.random()) }, &[1]);
+        let alias = Alias { stream: StreamId::new(ROBOT, random.random_range(0..3)), sequence };
+        (Envelope::sign(&header, alias, &HashSigner(ROBOT)).unwrap(), vec![1])
+    };
+    let built = BuiltPack::from_observations((0..200_100).map(create_observation));
+    rebuild_with_packs(&store, &[(build_pack([]).0, built)]);
+    drop(store);
+    assert_eq!(disk.restore_store().1.held.len(), 200_103);
+    let connection = Connection::open(disk.path().join("index.sqlite")).unwrap();
+    let expected = "SELECT (arrival + 100000) / 100001 * 100001, stream, kind, (arrival - 1) / 100001 * 100001 + 1, min(captured_at),
+                           max(captured_at), min(lat_e7), max(lat_e7), min(lon_e7), max(lon_e7), min(sequence), max(sequence)
+                    FROM payloads WHERE arrival <= 200002 GROUP BY 1, 2, 3";
+    let sql = format!(
+        "SELECT count(*), (SELECT count(*) FROM ({expected} INTERSECT SELECT * FROM summaries)) FROM summaries"
+    );
+    assert_eq!(connection.query_row(&sql, [], |row| row.try_into()), Ok((13, 13)));
 }

@@ -2,15 +2,21 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use cairn_archive::write_pack;
 use cairn_client::{QueryRequest, State};
+use cairn_model::alias::{Alias, StreamId};
+use cairn_model::envelope::Envelope;
+use cairn_model::observation::{DEFAULT_MEDIA_TYPE, Header, Metadata};
+use cairn_node::fleet::Bundle;
+use cairn_store::BuiltPack;
 use cairn_testbed::cluster::{Cluster, ClusterOptions};
 
 use crate::claims::{assert_no_claim, build_separated_robots, wait_for_new_claim};
 use crate::disks::damage_index;
-use crate::fleet::{AREA, EXECUTABLE, Fleet, Node, build_scenario, sort_ids, wait_until};
+use crate::fleet::{AREA, EXECUTABLE, Fleet, KIND, Node, START_AT, build_scenario, sort_ids, wait_until};
 
 /// Starts the stopped `station`, whose rebuild then fails until the returned file is removed.
 async fn start_with_blocked_rebuild(station: Node<'_>) -> PathBuf {
@@ -95,16 +101,56 @@ async fn station_saves_new_data_while_it_rebuilds_its_index() {
     check_rebuild(Fleet::start(build_scenario(1, 1, 2)).await, false).await;
 }
 
-#[tokio::test]
-async fn station_saves_new_data_while_it_indexes_its_packs() {
-    let archive = tempfile::tempdir().unwrap();
-    fs::create_dir(archive.path().join("packs")).unwrap();
-    let settings = serde_json::json!({"location": archive.path(), "local_share": 0.0, "pack_delay_s": 1});
+async fn start_tiered_fleet(archive_directory: &Path) -> Fleet {
+    fs::create_dir(archive_directory.join("packs")).unwrap();
+    let settings = serde_json::json!({"location": archive_directory, "local_share": 0.0, "pack_delay_s": 1});
     let configure_node = Arc::new(move |config: &mut cairn_node::config::Config| {
         config.archive = serde_json::from_value(settings.clone()).ok().filter(|_| config.name == "station-0");
     });
     let options = ClusterOptions { speed: 100.0, configure_node, ..ClusterOptions::new(EXECUTABLE) };
-    check_rebuild(Fleet(Cluster::start(build_scenario(1, 1, 2), options).await.unwrap()), true).await;
+    Fleet(Cluster::start(build_scenario(1, 1, 2), options).await.unwrap())
+}
+
+#[tokio::test]
+async fn station_saves_new_data_while_it_indexes_its_packs() {
+    let archive = tempfile::tempdir().unwrap();
+    check_rebuild(start_tiered_fleet(archive.path()).await, true).await;
+}
+
+#[tokio::test]
+async fn new_disk_saves_new_data_before_it_has_indexed_a_large_archive() {
+    let archive = tempfile::tempdir().unwrap();
+    let fleet = start_tiered_fleet(archive.path()).await;
+    let [robot, _, station] = fleet.get_nodes();
+    station.kill();
+    station.wipe_data().unwrap();
+    let bucket = Bundle::load(station.get_bundle_directory()).unwrap().config.open_bucket().unwrap();
+    let keyring = Bundle::load(robot.get_bundle_directory()).unwrap().keyring;
+    let stream = StreamId::new(robot.get_id(), 1);
+    let write_packs = move || {
+        let write_observation = |sequence: u32| {
+            let (source, kind, media_type) = ("robot-0".into(), KIND.into(), DEFAULT_MEDIA_TYPE.into());
+            let metadata =
+                Metadata { source, kind, media_type, captured_at: START_AT, importance_e9: 1, ..Metadata::default() };
+            let payload = sequence.to_be_bytes().to_vec();
+            let envelope =
+                Envelope::sign(&Header::for_payload(metadata, &payload), Alias { stream, sequence }, &*keyring)
+                    .unwrap();
+            write_pack(&bucket, &BuiltPack::from_observations([(envelope.clone(), payload)])).unwrap().unwrap();
+            envelope.id().to_string()
+        };
+        Vec::from_iter((0..201).map(write_observation))
+    };
+    let old_ids = tokio::task::spawn_blocking(write_packs).await.unwrap();
+    let obstacle = station.get_data_directory().join("rebuilt");
+    fs::write(&obstacle, []).unwrap();
+    station.start().await.unwrap();
+    let new_ids = robot.put_captures(0..3).await;
+    fleet.wait_until_saved(robot, &new_ids).await;
+    let status = station.get_status().await;
+    assert!(status.catching_up && status.observation_count == 3, "{status:?}");
+    fs::remove_file(obstacle).unwrap();
+    wait_until_whole(station, &[old_ids, new_ids].concat()).await;
 }
 
 /// The rebuilding station keeps its control records, and is the only source of the rover's claims.
