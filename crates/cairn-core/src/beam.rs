@@ -73,6 +73,11 @@ impl Turn {
         self.priority.is_some_and(|Reverse(own)| own < priority)
     }
 
+    /// Returns the turn of this multicast's repairs. They precede all transfers that start later, which would starve a slow link.
+    pub fn to_repair(self) -> Self {
+        Self { priority: None, ..self }
+    }
+
     /// Identifies a transmission other than a first payload, until the node restarts.
     pub fn number(self) -> u64 {
         self.number

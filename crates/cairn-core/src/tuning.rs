@@ -31,7 +31,8 @@ pub struct Tuning {
     pub use_tail_ranges: bool,
     /// Whether the losses of a multicast are repaired by further symbols of an erasure code, before any unicast. That halves
     /// the bytes where most receivers hear poorly. It is off because those symbols use up every receiver's contact, which
-    /// costs 0.005 of recall on a wide beam. Turn it on for a thin beam that all robots hear poorly: see journal/multicast.md.
+    /// costs 0.005 of recall on a wide beam. Only the simulator has it: turn it on there to judge a thin beam that all
+    /// robots hear poorly. See journal/multicast.md.
     pub use_coded_repair: bool,
 
     /// The least time between two plans of a station's link to a satellite that is passing robots.

@@ -58,6 +58,11 @@ pub enum NodeEvent {
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         is_multicast: bool,
     },
+    /// `peer` was sent the key of this satellite's multicast group. `key_hash` does not reveal it.
+    GroupKeySent {
+        peer: NodeId,
+        key_hash: u64,
+    },
     /// The last datagram of a transmission for `peers` has left. Its number is unique until the node restarts.
     MulticastSent {
         transmission: u64,

@@ -199,7 +199,7 @@ impl<'a> NodeReplay<'a> {
         let find_observation = |alias| index.observations.get(&alias).copied();
         self.advance_to(time_s);
         match line.event {
-            NodeEvent::Started | NodeEvent::LinkClosed { .. } => {}
+            NodeEvent::Started | NodeEvent::LinkClosed { .. } | NodeEvent::GroupKeySent { .. } => {}
             NodeEvent::LinkOpened { peer } => self.recorder.record_link_opened(index.find_contact(node, peer, time_s)?),
             NodeEvent::TransferPolled { .. } => {
                 let departure = index.parse_transfer(node, line)?.1.departure;

@@ -85,6 +85,14 @@ impl Fixture {
         sizes.sum()
     }
 
+    /// Returns the hash of the last key that `robot` was sent.
+    fn find_key_hash(&self, robot: NodeId) -> Option<u64> {
+        self.network.read_events(SATELLITE).into_iter().rev().find_map(|(_, event)| match event {
+            NodeEvent::GroupKeySent { peer, key_hash } if peer == robot => Some(key_hash),
+            _ => None,
+        })
+    }
+
     fn count_opened_links(&self, robot: NodeId) -> usize {
         crate::transport::count_opened_links(&self.network, robot)
     }
@@ -141,6 +149,7 @@ async fn robots_that_hear_nothing_or_have_a_budget_are_served_by_unicast() {
         robots.map(|robot| fixture.count_group_bytes(robot)) == counts
     };
     wait_until("two robots have left the group", have_left).await;
+    assert_eq!(fixture.find_key_hash(limited), None);
     assert_eq!([deaf, limited].map(|robot| fixture.count_group_bytes(robot)), [0, 0]);
     assert!(iter_robots(6).all(|robot| fixture.count_opened_links(robot) == 1));
 }
@@ -169,6 +178,7 @@ async fn robots_that_stop_start_or_are_revoked_during_a_multicast_delay_no_other
     let revoked_bytes = fixture.count_multicast_bytes(revoked);
     fixture.wait_for_members(&[members[0], members[1], restarted]).await;
     assert_eq!(fixture.count_multicast_bytes(revoked), revoked_bytes);
+    assert_ne!(fixture.find_key_hash(revoked).unwrap(), fixture.find_key_hash(members[0]).unwrap());
     assert!(members.iter().all(|robot| fixture.count_opened_links(*robot) == 1));
     drop(revoked_robot);
 }

@@ -1,22 +1,20 @@
-//! A robot's side of one satellite's group: it measures its reception, buffers symbols and assembles its transmissions.
+//! A robot's side of one satellite's group: it subscribes, measures its reception, and buffers the symbols.
 
-use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
-use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use bytes::{Buf, Bytes};
+use anyhow::{Context, Result};
+use bytes::Bytes;
 use cairn_core::beam::REPAIR_DELAY_MS;
 use cairn_model::frame::Frame;
 use tokio::net::UdpSocket;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::content::{MAX_CONTENT_BYTES, hash_content, parse_content};
+use super::assembly::{Assembler, Outcome};
+use super::content::parse_content;
 use super::datagram::{Datagram, GroupKey};
-use super::message::{GroupMessage, Invitation, Notice, RepairRequest};
+use super::message::{GroupMessage, Invitation, Notice};
 use super::meter::ReceptionMeter;
 use super::window::Window;
 use super::{GroupInput, GroupNetwork, receive_input, send_message};
@@ -28,12 +26,6 @@ use crate::link::receiver::store_ranges;
 /// 12 MB: the longest transmission, and what a beam of 25 Mbit/s sends while its notice is delayed by 2 s.
 const MAX_SYMBOL_COUNT: usize = 8192;
 const MAX_PROBE_COUNT: usize = 256;
-/// What the transmissions that wait for a repair or for the disk may take. Further ones come as ordinary transfers.
-const MAX_ASSEMBLY_BYTES: usize = 32 << 20;
-/// What the smallest of them counts against that limit.
-const MIN_ASSEMBLY_BYTES: u32 = 4 << 10;
-/// Every IP path carries more, so this only bounds the symbols of a notice.
-const MIN_SYMBOL_BYTES: u32 = 1024;
 /// A flood of datagrams delays the link's other work by at most this many.
 const MAX_BATCH_COUNT: usize = 512;
 const PERIOD_MS: u64 = 1000;
@@ -46,35 +38,8 @@ pub struct ReceivedRange {
     pub payload: Vec<u8>,
     /// The number of its first symbol.
     pub transmission: u64,
-    /// Its part of [`MAX_ASSEMBLY_BYTES`].
+    /// See [`Outcome::Whole`].
     pub permit: OwnedSemaphorePermit,
-}
-
-/// A transmission for this robot.
-struct Assembly {
-    notice: Notice,
-    content: Vec<u8>,
-    /// Indexes of symbols, sorted.
-    missing: Vec<Range<u32>>,
-    permit: OwnedSemaphorePermit,
-}
-
-impl Assembly {
-    /// Copies those of the missing symbols that `symbols` has.
-    fn take_symbols(&mut self, symbols: &Window<Bytes>) {
-        for index in std::mem::take(&mut self.missing).into_iter().flatten() {
-            let target = &mut self.content[self.notice.to_byte_range(&(index..index + 1))];
-            match (symbols.get_value(self.notice.first_number + u64::from(index)), self.missing.last_mut()) {
-                (Some(symbol), _) if symbol.len() == target.len() => target.copy_from_slice(symbol),
-                (_, Some(last)) if last.end == index => last.end += 1,
-                _ => self.missing.push(index..index + 1),
-            }
-        }
-    }
-
-    fn count_missing_bytes(&self) -> usize {
-        self.missing.iter().map(|symbols| self.notice.to_byte_range(symbols).len()).sum()
-    }
 }
 
 /// What a robot has while it is in the group.
@@ -86,6 +51,8 @@ struct Membership {
     probes: Window<()>,
     meter: ReceptionMeter,
     report_at: Instant,
+    /// What was last logged.
+    is_hearing: Option<bool>,
 }
 
 impl Membership {
@@ -119,11 +86,7 @@ struct Listener<'a> {
     /// Set after a failure that would repeat, for the rest of the link.
     has_failed: bool,
     membership: Option<Membership>,
-    /// Those whose late symbols may still arrive, each with the time of its request for a repair.
-    noticed: VecDeque<(Instant, Assembly)>,
-    /// Those that wait for a repair, by first number.
-    requested: HashMap<u64, Assembly>,
-    assembly_limit: Arc<Semaphore>,
+    assembler: Assembler,
     received: mpsc::UnboundedSender<ReceivedRange>,
 }
 
@@ -144,9 +107,7 @@ pub async fn listen_to_group(
         is_subscribed: false,
         has_failed: false,
         membership: None,
-        noticed: VecDeque::new(),
-        requested: HashMap::new(),
-        assembly_limit: Arc::new(Semaphore::new(MAX_ASSEMBLY_BYTES)),
+        assembler: Assembler::default(),
         received,
     };
     let listen = async {
@@ -180,7 +141,7 @@ impl Listener<'_> {
         mut eligibility: watch::Receiver<bool>,
     ) -> Result<()> {
         loop {
-            let times = [self.noticed.front().map(|(time, _)| *time), self.membership.as_ref().map(|it| it.report_at)];
+            let times = [self.assembler.get_due_time(), self.membership.as_ref().map(|it| it.report_at)];
             let due_at = times.into_iter().flatten().min();
             let input = tokio::select! {
                 input = receive_input(self.link, &mut inputs) => match input {
@@ -193,15 +154,18 @@ impl Listener<'_> {
             };
             // The symbols that have preceded a notice must not count as missing.
             self.membership.iter_mut().for_each(Membership::receive_datagrams);
-            match input {
+            let outcome = match input {
                 Some(GroupInput::Message(bytes)) => match GroupMessage::parse(bytes)? {
-                    Some(GroupMessage::Invitation(invitation)) => self.accept_invitation(&invitation)?,
-                    Some(GroupMessage::Notice(notice)) => self.start_assembly(notice)?,
-                    _ => {}
+                    Some(GroupMessage::Invitation(invitation)) => self.accept_invitation(&invitation).map(|()| None)?,
+                    Some(GroupMessage::Notice(notice)) => self.handle_notice(notice)?,
+                    _ => None,
                 },
-                Some(GroupInput::Repair { first_number, symbols }) => self.apply_repair(first_number, symbols)?,
-                None => {}
-            }
+                Some(GroupInput::Repair { first_number, symbols }) => {
+                    self.assembler.handle_repair(first_number, symbols)?
+                }
+                None => None,
+            };
+            outcome.into_iter().try_for_each(|outcome| self.apply_outcome(outcome))?;
             self.handle_timers()?;
             self.update_subscription(*eligibility.borrow());
             // Waiting for readiness does not yield by itself, and all links share this thread.
@@ -234,7 +198,8 @@ impl Listener<'_> {
             Ok(socket) => {
                 let (symbols, probes) = (Window::new(MAX_SYMBOL_COUNT), Window::new(MAX_PROBE_COUNT));
                 let (meter, report_at) = (Default::default(), Instant::now() + get_period(self.link, FIRST_PERIOD_MS));
-                self.membership = Some(Membership { address, socket, key, symbols, probes, meter, report_at });
+                self.membership =
+                    Some(Membership { address, socket, key, symbols, probes, meter, report_at, is_hearing: None });
             }
             Err(error) => {
                 tracing::warn!(peer = self.link.peer.0, %address, %error, "cannot join the multicast group");
@@ -244,85 +209,59 @@ impl Listener<'_> {
         Ok(())
     }
 
-    fn start_assembly(&mut self, notice: Notice) -> Result<()> {
-        let Notice { first_number, content_bytes, symbol_bytes, .. } = notice;
-        ensure!(
-            content_bytes <= MAX_CONTENT_BYTES && symbol_bytes >= MIN_SYMBOL_BYTES && first_number < 1 << 63,
-            "a notice has content_bytes {content_bytes}, symbol_bytes {symbol_bytes} and first_number {first_number}"
-        );
-        let permit = self.assembly_limit.clone().try_acquire_many_owned(content_bytes.max(MIN_ASSEMBLY_BYTES));
-        let (Some(membership), Ok(permit)) = (&mut self.membership, permit) else {
-            self.request_repair(first_number, &[]);
-            return Ok(());
-        };
-        let (content, symbol_count) = (vec![0; content_bytes as usize], notice.count_symbols());
-        let added_count = membership.symbols.record_sent(first_number..first_number + u64::from(symbol_count));
-        membership.meter.record_sent(added_count);
-        let missing = Vec::from_iter(std::iter::once(0..symbol_count));
-        let mut assembly = Assembly { notice, content, missing, permit };
-        assembly.take_symbols(&membership.symbols);
-        if assembly.missing.is_empty() {
-            return self.finish_assembly(assembly);
+    fn handle_notice(&mut self, notice: Notice) -> Result<Option<Outcome>> {
+        let repair_at = Instant::now() + self.link.get_profile().scale_duration(REPAIR_DELAY_MS, 2);
+        let symbols = self.membership.as_ref().map(|membership| &membership.symbols);
+        let outcome = self.assembler.handle_notice(notice.clone(), symbols, repair_at)?;
+        if let Some(Membership { symbols, meter, .. }) = &mut self.membership {
+            let end_number = notice.first_number + u64::from(notice.count_symbols());
+            meter.record_sent(symbols.record_sent(notice.first_number..end_number));
         }
-        let delay = self.link.get_profile().scale_duration(REPAIR_DELAY_MS, 2);
-        self.noticed.push_back((Instant::now() + delay, assembly));
-        Ok(())
+        Ok(outcome)
     }
 
     fn handle_timers(&mut self) -> Result<()> {
         let now = Instant::now();
-        while let Some((_, mut assembly)) = self.noticed.pop_front_if(|(time, _)| *time <= now) {
-            self.membership.iter().for_each(|membership| assembly.take_symbols(&membership.symbols));
-            let first_number = assembly.notice.first_number;
-            match assembly.count_missing_bytes() {
-                0 => self.finish_assembly(assembly)?,
-                // An ordinary transfer takes no memory, and keeps its prefix if the pass ends.
-                byte_count if byte_count == assembly.content.len() => self.request_repair(first_number, &[]),
-                _ => {
-                    self.request_repair(first_number, &assembly.missing);
-                    self.requested.insert(first_number, assembly);
-                }
-            }
+        while let Some(outcome) = self.assembler.poll_timeout(now, self.membership.as_ref().map(|it| &it.symbols)) {
+            self.apply_outcome(outcome)?;
         }
-        if let Some(membership) = self.membership.as_mut().filter(|membership| membership.report_at <= now) {
-            membership.report_at = now + get_period(self.link, PERIOD_MS);
-            if let Some(share) = membership.meter.finish_period() {
-                send_message(self.link, GroupMessage::ReceptionShare(share));
-            }
+        let Some(membership) = self.membership.as_mut().filter(|membership| membership.report_at <= now) else {
+            return Ok(());
+        };
+        membership.report_at = now + get_period(self.link, PERIOD_MS);
+        if let Some(share) = membership.meter.finish_period() {
+            send_message(self.link, GroupMessage::ReceptionShare(share));
         }
+        let (peer, address) = (self.link.peer.0, membership.address);
+        match (membership.meter.is_hearing(), membership.is_hearing) {
+            (Some(true), None | Some(false)) => tracing::info!(peer, %address, "hearing the multicast group"),
+            (Some(false), None | Some(true)) => {
+                tracing::info!(peer, %address, "hearing nothing of the multicast group")
+            }
+            _ => {}
+        }
+        membership.is_hearing = membership.meter.is_hearing();
         Ok(())
     }
 
-    fn request_repair(&self, first_number: u64, missing: &[Range<u32>]) {
-        send_message(self.link, GroupMessage::RepairRequest(RepairRequest::new(first_number, missing)));
-    }
-
-    fn apply_repair(&mut self, first_number: u64, mut symbols: Bytes) -> Result<()> {
-        let assembly = self.requested.remove(&first_number);
-        let mut assembly =
-            assembly.with_context(|| format!("no repair of first_number {first_number} was requested"))?;
-        if symbols.is_empty() {
-            // The satellite offers the range again.
-            return Ok(());
+    fn apply_outcome(&mut self, outcome: Outcome) -> Result<()> {
+        match outcome {
+            Outcome::Whole { first_number, content, permit } => {
+                let (frame, payload) = parse_content(content)?;
+                // This fails only while the node stops.
+                let _ = self.received.send(ReceivedRange { frame, payload, transmission: first_number, permit });
+            }
+            Outcome::Incomplete(request) => send_message(self.link, GroupMessage::RepairRequest(request)),
+            Outcome::Forged(request) => {
+                if !std::mem::replace(&mut self.has_failed, true) {
+                    tracing::warn!(
+                        peer = self.link.peer.0,
+                        "leaving a multicast group in which a member forges symbols"
+                    );
+                }
+                send_message(self.link, GroupMessage::RepairRequest(request));
+            }
         }
-        let missing_bytes = assembly.count_missing_bytes();
-        ensure!(symbols.len() == missing_bytes, "repair length {} differs from {missing_bytes}", symbols.len());
-        for range in &assembly.missing {
-            symbols.copy_to_slice(&mut assembly.content[assembly.notice.to_byte_range(range)]);
-        }
-        self.finish_assembly(assembly)
-    }
-
-    fn finish_assembly(&mut self, Assembly { notice, content, permit, .. }: Assembly) -> Result<()> {
-        if hash_content(&content) != notice.hash {
-            tracing::warn!(peer = self.link.peer.0, "leaving the multicast group, in which a member forges datagrams");
-            self.has_failed = true;
-            self.request_repair(notice.first_number, &[]);
-            return Ok(());
-        }
-        let (frame, payload) = parse_content(content)?;
-        // The receiver outlives this sender.
-        let _ = self.received.send(ReceivedRange { frame, payload, transmission: notice.first_number, permit });
         Ok(())
     }
 }

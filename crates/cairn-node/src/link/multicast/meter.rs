@@ -25,6 +25,11 @@ impl ReceptionMeter {
         self.silent_period_count = 0;
     }
 
+    /// Returns `None` until a datagram has been heard, or the group has been silent.
+    pub fn is_hearing(&self) -> Option<bool> {
+        (self.heard_count > 0.0 || self.silent_period_count > SILENT_PERIOD_COUNT).then_some(self.heard_count > 0.0)
+    }
+
     /// Ends a period of about a second. Returns the share to report, if it has changed.
     pub fn finish_period(&mut self) -> Option<f32> {
         self.silent_period_count = self.silent_period_count.saturating_add(1);

@@ -11,6 +11,7 @@
 //!
 //! Only the symbols and probes bypass the links, so whatever happens to them costs only time.
 
+mod assembly;
 mod content;
 mod datagram;
 mod listener;

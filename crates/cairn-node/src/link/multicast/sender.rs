@@ -173,7 +173,9 @@ impl GroupSender {
         state.channel =
             socket.zip(state.beam_rate).map(|(socket, rate)| Channel::new(socket, rate, speed, is_replacement));
         match &state.channel {
-            Some(channel) => state.subscribers.values().for_each(|subscriber| channel.invite_robot(&subscriber.link)),
+            Some(channel) => {
+                state.subscribers.values().for_each(|subscriber| channel.invite_robot(&subscriber.link, &self.reporter))
+            }
             None => {
                 state.send_by_unicast();
                 state.history.clear_cache();
@@ -188,7 +190,7 @@ impl GroupSender {
         match route.filter(|_| link.connection.close_reason().is_none()) {
             Some(route) if !state.is_subscribed(link) => {
                 state.subscribers.insert(link.peer, Subscriber { link: link.clone(), route, reception_share: 0.0 });
-                state.channel.iter().for_each(|channel| channel.invite_robot(link));
+                state.channel.iter().for_each(|channel| channel.invite_robot(link, &self.reporter));
             }
             None if state.is_subscribed(link) => drop(state.subscribers.remove(&link.peer)),
             _ => return,
@@ -345,6 +347,6 @@ impl GroupSender {
             started_real_us,
         }]);
         part.receivers.iter().for_each(|link| send_message(link, GroupMessage::Notice(notice.clone())));
-        history.push_transmission(Transmission::new(part.transfer, part.turn, notice, &peers), content);
+        history.push_transmission(Transmission::new(part.transfer, part.turn.to_repair(), notice, &peers), content);
     }
 }

@@ -2,9 +2,12 @@
 
 use std::time::{Duration, Instant};
 
+use bytes::Buf;
 use cairn_core::beam::compute_probe_rate;
 use cairn_core::lanes::LaneBytes;
 
+use crate::event_log::NodeEvent;
+use crate::handle::Reporter;
 use crate::link::Link;
 use crate::link::multicast::datagram::{GroupKey, OVERHEAD_BYTES, PROBE_DATAGRAM_BYTES, SECRET_BYTES};
 use crate::link::multicast::message::{GroupMessage, Invitation};
@@ -72,9 +75,11 @@ impl Channel {
         }
     }
 
-    pub fn invite_robot(&self, link: &Link) {
+    pub fn invite_robot(&self, link: &Link, reporter: &Reporter) {
         let invitation = Invitation { secret: self.secret.into(), address: self.socket.destination.to_string() };
         send_message(link, GroupMessage::Invitation(invitation));
+        let key_hash = (&blake3::hash(&self.secret).as_bytes()[..]).get_u64();
+        reporter.log_events([NodeEvent::GroupKeySent { peer: link.peer, key_hash }]);
     }
 
     pub fn get_symbol_bytes(&self) -> usize {
