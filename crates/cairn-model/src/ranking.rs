@@ -13,6 +13,7 @@
 
 mod candidates;
 mod corrections;
+mod pending;
 mod quotas;
 mod repeats;
 mod slots;
@@ -28,6 +29,7 @@ use self::candidates::{Candidate, Valued};
 pub use self::candidates::{Candidates, Maxima, Membership, Repeats};
 use self::corrections::Replacements;
 pub use self::corrections::{Correction, CorrectionGraph, CorrectionStatus};
+use self::pending::rank_pending;
 use self::quotas::SourceQuotas;
 use self::slots::SlotValues;
 pub use self::steps::{Contender, Steps};
@@ -337,25 +339,13 @@ impl RankingBuilder<'_> {
 
     fn append_pending(&mut self) {
         let (candidates, query) = (self.candidates, self.candidates.query);
-        let mut pending: Vec<_> = (candidates.pending.iter())
-            .filter(|entry| query.selection == Selection::All || !self.is_replaced(entry.id_prefix))
-            .map(Candidate::with_own_value)
-            .collect();
-        sort_by_rank(&mut pending);
-        let limit = query.limit.unwrap_or(usize::MAX);
-        self.ranking.is_truncated |= pending.len() > limit;
-        let to_ranked = |Valued(value, candidate)| RankedItem {
-            index: candidate.index as usize,
-            value: if candidate.is_unconfirmed { 0.0 } else { value },
-            is_unconfirmed: candidate.is_unconfirmed,
+        let is_listable = |index: &usize| {
+            let entry = &candidates.pending[*index];
+            query.selection == Selection::All || !self.is_replaced(entry.id_prefix)
         };
-        if pending.len() > limit {
-            let limits = Query { limit: query.limit, ..Query::default() };
-            let required = pending.iter().map(|Valued(_, candidate)| *candidate);
-            let mut quotas = SourceQuotas::new(&limits, required.filter(|candidate| !candidate.is_unconfirmed));
-            pending.retain(|Valued(_, candidate)| quotas.try_take(candidate));
-        }
-        self.ranking.pending = pending.into_iter().take(limit).map(to_ranked).collect();
+        let listable = Vec::from_iter((0..candidates.pending.len()).filter(is_listable));
+        self.ranking.is_truncated |= query.limit.is_some_and(|limit| listable.len() > limit);
+        self.ranking.pending = rank_pending(candidates, &listable);
     }
 
     fn is_finished(&self) -> bool {

@@ -261,7 +261,9 @@ impl<'a> Essentials<'a> {
         let (is_unconfirmed, is_correction) = (reader.is_unconfirmed(near, key.1)?, bucket.has_corrections);
         let mut entry = Front { key, site, precedence, captured_at, slots, scan: None, is_unconfirmed, is_correction };
         if let Some(visibility) = &mut self.visibility {
-            let hash = hash_footprint(extent, outline.as_ref());
+            // A disc with more than a few equals in its run has a uniform bucket.
+            let is_known = bucket.footprint_hash != 0 || outline.is_none();
+            let hash = if is_known { bucket.footprint_hash } else { hash_footprint(extent, outline.as_ref()) };
             let is_repeat = visibility.is_repeat(hash, precedence);
             let scan = entry.scan.insert(ScanFootprint { extent, radius_m, outline, hash });
             let overflow = self.overflow.as_mut().filter(|overflow| precedence < overflow.min_retained_precedence);

@@ -26,6 +26,7 @@ pub struct ScanFootprint {
     /// Of a disc that contains it.
     pub radius_m: f64,
     pub outline: Option<Outline>,
+    /// Or 0.
     pub hash: u64,
 }
 
@@ -71,7 +72,7 @@ impl<'a> Visibility<'a> {
     }
 
     fn get_footprint_precedence(&self, hash: u64) -> f64 {
-        self.by_footprint.get(&hash).copied().unwrap_or(f64::NEG_INFINITY)
+        (hash != 0).then(|| self.by_footprint.get(&hash).copied()).flatten().unwrap_or(f64::NEG_INFINITY)
     }
 
     /// Returns a precedence below which every entry of `near` is hidden. `max_precedence` is at least theirs.
@@ -103,7 +104,7 @@ impl<'a> Visibility<'a> {
             Some(outline) => depth_map.draw_shape(&outline.to_shape(), position, scan.radius_m, depth),
             None => depth_map.draw_disc((&site.map, site.tolerance_m), position, scan.radius_m, depth),
         }
-        self.by_footprint.insert(scan.hash, precedence);
+        self.by_footprint.extend((scan.hash != 0).then_some((scan.hash, precedence)));
     }
 
     /// Forgets the footprints other than `hashes`, which bounds the memory.

@@ -370,8 +370,9 @@ impl<'a> Candidates<'a> {
         self.entries.iter().filter(|entry| entry.membership == Membership::Required)
     }
 
-    pub(super) fn get_extent(&self, candidate: &Candidate) -> &Extent {
-        &self.extents[candidate.index as usize]
+    /// See [`Extent::get_bucket_key`].
+    pub(super) fn get_repeat_bucket(&self, candidate: &Candidate) -> u64 {
+        self.extents[candidate.index as usize].get_bucket_key(candidate.kind, candidate.is_in_future)
     }
 
     /// Returns the index of the first word of each kind in each tile.
@@ -413,7 +414,12 @@ impl<'a> Candidates<'a> {
 
     /// It depends only on the calls of [`Self::add_item`].
     pub fn find_repeats(&self) -> Repeats {
-        Repeats(find_repeats(&self.entries, &self.extents))
+        Repeats(find_repeats(&self.entries, &self.extents, |_| true))
+    }
+
+    /// As [`find_repeats`]. The values of the pending items never include the result.
+    pub(super) fn find_pending_repeats(&self, is_selected: impl Fn(u64) -> bool) -> Vec<(usize, f64)> {
+        find_repeats(&self.pending, &self.extents, is_selected)
     }
 
     /// Sets each candidate's `membership` and final value. `maxima` and `repeats` precede the corrections, so each is found
@@ -434,10 +440,7 @@ impl<'a> Candidates<'a> {
             }
         }
         maxima.0.into_iter().for_each(|index| self.entries[index].membership = Membership::Required);
-        let pending_repeats = find_repeats(&self.pending, &self.extents);
-        for (candidates, repeats) in [(&mut self.entries, repeats.0), (&mut self.pending, pending_repeats)] {
-            repeats.into_iter().for_each(|(index, share)| candidates[index].scale_value(share));
-        }
+        repeats.0.into_iter().for_each(|(index, share)| self.entries[index].scale_value(share));
     }
 
     /// Returns the large allocations, which take a system call each to free.

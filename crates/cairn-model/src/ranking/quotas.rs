@@ -30,6 +30,7 @@ struct SourceAmounts {
     listed: Amount,
 }
 
+#[derive(Clone)]
 pub struct SourceQuotas {
     limits: Amount,
     /// The sum over `by_source`.

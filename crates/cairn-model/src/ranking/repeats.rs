@@ -87,14 +87,20 @@ fn compute_repeat_share(better_count: usize) -> f64 {
 
 /// Returns the index of each distinct candidate that repeats more valuable ones, with the share of its value that it
 /// keeps. The newest report of each ground keeps all, because it may contradict them. `extents` is by [`Candidate::index`].
-pub fn find_repeats(candidates: &[Candidate], extents: &[Extent]) -> Vec<(usize, f64)> {
+/// It leaves out the buckets whose keys fail `is_selected`.
+pub fn find_repeats(
+    candidates: &[Candidate],
+    extents: &[Extent],
+    is_selected: impl Fn(u64) -> bool,
+) -> Vec<(usize, f64)> {
     let get_extent = |candidate: &Candidate| &extents[candidate.index as usize];
     let mut keys = Vec::with_capacity(candidates.len());
     keys.extend(
         (candidates.iter().zip(0_u32..))
             .filter(|(entry, _)| entry.gain_rule == GainRule::DISTINCT && entry.membership != Membership::Superseded)
             .filter(|(entry, _)| !entry.is_unconfirmed)
-            .map(|(entry, index)| (get_extent(entry).get_bucket_key(entry.kind, entry.is_in_future), index)),
+            .map(|(entry, index)| (get_extent(entry).get_bucket_key(entry.kind, entry.is_in_future), index))
+            .filter(|(key, _)| is_selected(*key)),
     );
     keys.sort_unstable_by_key(|(bucket, _)| *bucket);
     // Of one bucket: the extent of the most valuable report of each ground, and each report with the index of its ground.

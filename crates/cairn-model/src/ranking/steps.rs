@@ -150,7 +150,7 @@ impl Steps {
             if let Some(kind) = entry.kind.filter(|_| contender.can_repeat())
                 && steps.may_be_listed(&contender, iter_slots(candidates, entry).map(Some))
             {
-                let key = candidates.get_extent(entry).get_bucket_key(entry.kind, false);
+                let key = candidates.get_repeat_bucket(entry);
                 steps.repeat_bounds.entry(key).or_insert(RepeatBounds::NONE).add_candidate(entry);
                 steps.kind_bounds[usize::from(kind.0)].add_candidate(entry);
             }

@@ -396,3 +396,35 @@ proptest! {
         }
     }
 }
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+    /// Each hole has a location, an age in hundredths of a half-life and a source. Source 0 reports most.
+    #[test]
+    fn a_limited_list_of_pending_items_follows_the_whole_one_within_the_quotas(
+        holes in prop::collection::vec((0..12_i32, 0..900_i64, 0..40_u16), 0..300),
+        (location_count, limit) in (1..12_i32, 0..8_usize),
+    ) {
+        let create_hole = |(id, &(location, age, source)): (u32, &(i32, i64, u16))| Item {
+            alias: Alias { stream: StreamId::new(NodeId(source.saturating_sub(37)), 0), sequence: id },
+            kind: Some(KindId(1)),
+            captured_at: NOW - age * HALF_LIFE_MS / 100,
+            importance: 1.0 / (1 + id % 7) as f32,
+            position: Position { lat_e7: 9000 * (location % location_count), lon_e7: 0 },
+            ..make_item(id, 0..1, 0)
+        };
+        let headers = Vec::from_iter((0..).zip(&holes).map(create_hole));
+        let get_source = |ranked: &RankedItem| headers[ranked.index].alias.stream.source();
+        let (whole, mut expected) = (rank_with_corrections(&[], &headers, &[], Query::default()).pending, Vec::new());
+        for ranked in &whole {
+            let own_count = 1 + expected.iter().filter(|other| get_source(other) == get_source(ranked)).count();
+            let other_count = whole.iter().filter(|other| get_source(other) != get_source(ranked)).count();
+            if expected.len() < limit && (own_count <= limit.div_ceil(2) || own_count + other_count <= limit) {
+                expected.push(*ranked);
+            }
+        }
+        let query = Query { limit: Some(limit), ..Query::default() };
+        prop_assert_eq!(rank_with_corrections(&[], &headers, &[], query).pending, expected);
+    }
+}

@@ -30,7 +30,7 @@ const MAX_CANDIDATE_COUNT: usize = 2_000_000;
 pub const MAX_FEATURE_COUNT: usize = 200_000;
 /// A station ranks exhaustively if its runs have up to this many rows of the area, or this many per unit of the limit if
 /// that is more. Beyond it, the fixed costs of pruning pay.
-pub const MAX_EXHAUSTIVE_ROW_COUNT: usize = 45_000;
+pub const MAX_EXHAUSTIVE_ROW_COUNT: usize = 20_000;
 const EXHAUSTIVE_ROWS_PER_FEATURE: usize = 4;
 
 pub struct Matches {

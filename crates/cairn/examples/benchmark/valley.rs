@@ -22,7 +22,7 @@ use crate::support::*;
 const FILLED_FILE: &str = "filled";
 /// A row ends early after this time.
 const MAX_ROW_DURATION: Duration = Duration::from_secs(6);
-const IMPORTED_COUNT: usize = 8000;
+const IMPORTED_COUNT: usize = 30_000;
 const COSTLY_CLIENT_COUNT: usize = 6;
 
 #[derive(clap::Args)]
@@ -131,7 +131,7 @@ impl Bench<'_> {
 
     /// Other clients repeat the costliest query meanwhile.
     async fn measure_contention(&self) -> Result<()> {
-        if !["beside: empty", "beside: area"].iter().any(|name| self.is_selected(name)) {
+        if !["beside: empty", "beside: busy"].iter().any(|name| self.is_selected(name)) {
             return Ok(());
         }
         let repeat_costly_query = async |request: RequestBuilder| -> Result<()> {
@@ -145,7 +145,7 @@ impl Bench<'_> {
             .for_each(|_| _ = clients.spawn(repeat_costly_query(self.build_query(&json!({"area": "busy"})))));
         tokio::time::sleep(Duration::from_millis(500)).await;
         self.measure_row("beside: empty", || self.build_query(&json!({"area": "empty"}))).await?;
-        self.measure_row("beside: area", || self.build_query(&json!({"area": "busy", "limit": 20}))).await?;
+        self.measure_row("beside: busy", || self.build_query(&json!({"area": "busy", "limit": 20}))).await?;
         clients.shutdown().await;
         crate::stations::wait_until_idle(self.node).await
     }
@@ -184,7 +184,7 @@ impl Bench<'_> {
 
     /// Adds observations of all ages to a station, the newest while a client watches the valley.
     async fn measure_arrivals(&self) -> Result<()> {
-        if !self.is_selected("arrivals") {
+        if !self.is_selected("arrivals") && !self.is_selected("imports") {
             return Ok(());
         }
         let mut scenario = build_scenario(IMPORTED_COUNT, self.arguments.days, self.arguments.seed + 1)?;
@@ -194,7 +194,7 @@ impl Bench<'_> {
             Ok(self.build_request(Method::POST, "/v1/watch").json(&body).send().await?.json().await?)
         };
         print!("watch after 5 arrivals, ms:");
-        for _ in 0..3 {
+        for _ in 0..if self.is_selected("arrivals") { 3 } else { 0 } {
             let cursor = send_watch(&Value::Null).await?["cursor"].take();
             measure_import_rate(self.node, bodies.split_off(bodies.len() - 5)).await?;
             let started_at = Instant::now();
@@ -202,7 +202,7 @@ impl Bench<'_> {
             print!(" {}{}", started_at.elapsed().as_millis(), if is_reset { " (reset)" } else { "" });
         }
         println!("; imports per second: {:.0}", measure_import_rate(self.node, bodies).await?);
-        self.measure_row("after arrivals", || self.build_query(&json!({"area": "busy", "limit": 20}))).await
+        self.measure_row("after imports", || self.build_query(&json!({"area": "busy", "limit": 20}))).await
     }
 
     /// Prints what does not depend on the time of the answer, for a comparison between releases.

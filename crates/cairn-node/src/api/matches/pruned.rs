@@ -105,7 +105,11 @@ impl Selection<'_, '_> {
     }
 }
 
-fn rank_runs(input: &RankingInput, mut run_scan: RunScan, source: &RunSource<SharedSnapshot>) -> ApiResult<RankedArea> {
+pub(super) fn rank_runs(
+    input: &RankingInput,
+    mut run_scan: RunScan,
+    source: &RunSource<SharedSnapshot>,
+) -> ApiResult<RankedArea> {
     let &RankingInput { store, fleet, area, query, now, filter, pruning_limits, .. } = input;
     let run_query =
         RunQuery::new((area, &run_scan.reached_region), fleet, query, now, mem::take(&mut run_scan.headers))

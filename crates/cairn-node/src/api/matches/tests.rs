@@ -313,3 +313,26 @@ fn a_limited_query_ranks_few_of_the_matches() {
         ranked.scan.rows.len()
     );
 }
+
+#[test]
+fn a_query_keeps_its_snapshot_of_runs_that_are_replaced_meanwhile() {
+    let mut history = History::new(1);
+    history.add_payloads(3000);
+    let mut sealer =
+        RunSealer::new(history.store.clone(), RunLimits { max_direct_row_count: 32, max_run_row_count: 600 });
+    seal_all_runs(&mut sealer);
+    let ground = Polygon::new(draw_ring(&mut history, [0.0; 2], 2500.0), Vec::new());
+    let area = QueryArea::from_geometry(&ground.into(), history.fleet.model.resolution);
+    let (query, excluded, meter) =
+        (Query { limit: Some(20), ..Query::default() }, AliasSet::new(), WorkMeter::default());
+    let input = create_input(&history, &area, &query, (&excluded, &meter));
+    let expected = exhaustive::rank_area(&input, None).ok().unwrap().unwrap();
+    let actual = history.store.scan_runs(&area, input.filter, &|_| true, |run_scan, source| {
+        let mut fleet = history.fleet.clone();
+        fleet.retractions.periods.push((NodeId(0), 0..NOW));
+        history.store.set_fleet(fleet.into());
+        seal_all_runs(&mut sealer);
+        pruned::rank_runs(&input, run_scan, source)
+    });
+    assert_equal_answers(&actual.unwrap().ok().unwrap(), &expected, "after the runs were replaced");
+}
