@@ -1,6 +1,7 @@
 //! `cairn node --check`, and the migration of an archive's index.
 
 use std::fs;
+use std::os::unix::process::ExitStatusExt;
 use std::process::Command;
 
 use cairn_model::fleet::Fleet;
@@ -153,4 +154,40 @@ async fn the_first_start_or_repair_takes_back_the_quarantined_record_of_a_later_
         let client = node.build_client();
         client.get_payload(&client.get_observation(&id).await.unwrap().header).await.unwrap();
     }
+}
+
+#[test]
+fn a_kill_at_any_write_or_sync_of_a_migration_loses_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let copy_station = |name: &str| {
+        fs::create_dir(directory.path().join(name)).unwrap();
+        copy_bundle("6ddc201", "south", &directory.path().join(name))
+    };
+    let read_holdings = |bundle: &std::path::Path| {
+        let Bundle { config, id, assembler, .. } = Bundle::load(bundle).unwrap();
+        let config = StoreConfig::new(config.data_directory, id, assembler.get_fleet(), config.storage_bytes);
+        let (store, state) = Store::open(&config).unwrap();
+        let epoch_count = rusqlite::Connection::open(config.directory.join("index.sqlite"))
+            .and_then(|index| index.query_row("SELECT count(*) FROM epochs", [], |row| row.get::<_, u32>(0)));
+        assert!(epoch_count.unwrap() > 1, "the index was rebuilt");
+        assert_eq!(store.read_damage_report().unwrap().list_warnings(), [""; 0]);
+        (state.held, state.partials, state.held_allocated_bytes, state.headers.blocks)
+    };
+    let (expected, mut kill_count) = (read_holdings(&copy_station("expected")), 0);
+    for (call, step) in [("fsync", 1), ("fdatasync", 1), ("ftruncate", 1), ("pwrite64", 3)] {
+        for index in (1..).step_by(step) {
+            let bundle = copy_station(&format!("{call}-{index}"));
+            // Only the main thread is traced, which opens the store.
+            let mut command = Command::new("strace");
+            command.args(["-o", "/dev/null", "-e", call, "-e", &format!("inject={call}:signal=KILL:when={index}")]);
+            let output = command.args([BINARY, "node", "--exit-on-stdin-close"]).arg(&bundle).output().unwrap();
+            if output.status.success() {
+                break;
+            }
+            assert_eq!(output.status.signal(), Some(9), "{output:?}");
+            assert_eq!(read_holdings(&bundle), expected, "{call} {index}");
+            kill_count += 1;
+        }
+    }
+    assert!(kill_count > 20, "{kill_count}");
 }
