@@ -4,6 +4,7 @@
 use std::cmp::Reverse;
 use std::path::Path;
 
+use cairn_model::alias::AliasSet;
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::Fleet;
 use cairn_model::header_block::BlockKey;
@@ -15,7 +16,8 @@ use rusqlite::Connection;
 use crate::error::{Result, StoreError};
 use crate::index::header_blocks::{derive_blocks, list_blocks};
 use crate::index::headers::{HeaderRows, insert_header};
-use crate::index::row::find_row;
+use crate::index::read::read_alias_set;
+use crate::index::row::{find_row, visit_rows};
 use crate::index::write::IndexChange;
 use crate::upgrade::measure_available_bytes;
 
@@ -55,16 +57,25 @@ pub struct SalvagedBlock {
     groups: Vec<GroupRow>,
 }
 
-/// Returns `None` if the index has the whole payload of each header in `header_bits`.
-fn read_pending_block(connection: &Connection, key: BlockKey, header_bits: u64) -> Result<Option<SalvagedBlock>> {
+/// Reads far fewer pages than a lookup of each header's payload would.
+fn read_whole_aliases(connection: &Connection) -> Result<AliasSet> {
+    let mut aliases = read_alias_set(connection, "stored")?;
+    let partial_clauses = "INDEXED BY partial_payloads WHERE chunks IS NOT NULL";
+    visit_rows(connection, partial_clauses, [], |row| _ = aliases.remove(row.location.alias))?;
+    Ok(aliases)
+}
+
+/// Returns whether the index has the whole payload of each header in `header_bits`.
+fn has_payloads(connection: &Connection, whole: Option<&AliasSet>, key: BlockKey, header_bits: u64) -> bool {
     // An unreadable row may be that of a lost payload.
-    if key
-        .to_word(header_bits)
-        .iter()
-        .all(|alias| find_row(connection, alias).is_ok_and(|row| row.is_some_and(|row| row.is_whole())))
-    {
-        return Ok(None);
+    let has_whole_row = |alias| find_row(connection, alias).is_ok_and(|row| row.is_some_and(|row| row.is_whole()));
+    match whole {
+        Some(whole) => header_bits & !whole.get_word(key.stream, key.index) == 0,
+        None => key.to_word(header_bits).iter().all(has_whole_row),
     }
+}
+
+fn read_block(connection: &Connection, key: BlockKey) -> Result<SalvagedBlock> {
     let (stream, index) = (key.stream.0.cast_signed(), key.index);
     let headers = connection
         .prepare_cached("SELECT zone, envelope FROM headers WHERE stream = ? AND sequence BETWEEN ? AND ?")?
@@ -76,7 +87,7 @@ fn read_pending_block(connection: &Connection, key: BlockKey, header_bits: u64) 
         .prepare_cached("SELECT bits, content FROM header_groups WHERE stream = ? AND block = ?")?
         .query_map((stream, index), |row| Ok(GroupRow { bits: row.get(0)?, content: row.get(1)? }))?
         .collect::<rusqlite::Result<_>>()?;
-    Ok(Some(SalvagedBlock { stream, index, headers, groups }))
+    Ok(SalvagedBlock { stream, index, headers, groups })
 }
 
 /// Returns the readable blocks that have a pending header, within the limits. The newest go first, because the
@@ -87,9 +98,10 @@ pub fn read_pending_blocks(connection: &Connection, directory: &Path) -> Vec<Sal
     blocks.sort_by_key(|(_, block)| Reverse(block.latest_at));
     let max_bytes = MAX_SALVAGED_BYTES.min(measure_available_bytes(directory) / FREE_SPACE_DIVISOR);
     let mut total_bytes = 0;
-    let pending = blocks.iter().filter_map(|(key, block)| {
-        read_pending_block(connection, *key, block.get_header_bits()).inspect_err(log_error).ok()?
-    });
+    let whole = read_whole_aliases(connection).inspect_err(log_error).ok();
+    let pending = (blocks.iter())
+        .filter(|(key, block)| !has_payloads(connection, whole.as_ref(), *key, block.get_header_bits()))
+        .filter_map(|(key, _)| read_block(connection, *key).inspect_err(log_error).ok());
     let salvaged = Vec::from_iter(pending.take_while(|block| {
         total_bytes += block.encoded_len() as u64;
         total_bytes <= max_bytes
