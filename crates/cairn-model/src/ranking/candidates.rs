@@ -418,7 +418,7 @@ impl<'a> Candidates<'a> {
     }
 
     /// As [`find_repeats`]. The values of the pending items never include the result.
-    pub(super) fn find_pending_repeats(&self, is_selected: impl Fn(u64) -> bool) -> Vec<(usize, f64)> {
+    pub(super) fn find_pending_repeats(&self, is_selected: impl Fn(&Candidate) -> bool) -> Vec<(usize, f64)> {
         find_repeats(&self.pending, &self.extents, is_selected)
     }
 

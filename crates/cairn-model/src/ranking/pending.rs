@@ -5,10 +5,11 @@
 
 use std::cmp::Reverse;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 
-use super::candidates::{Candidates, Valued};
+use super::candidates::{Candidate, Candidates, Valued};
 use super::quotas::SourceQuotas;
+use super::repeats::RepeatBounds;
 use super::{Query, RankedItem};
 
 /// The first attempt considers this many items per unit of the limit, and each further one this many times more.
@@ -16,6 +17,22 @@ const GROWTH_FACTOR: usize = 8;
 
 /// Descending, with the unconfirmed items last. The last field is the index in [`Candidates::pending`].
 type RankKey<'a> = (bool, Reverse<Valued<'a>>, usize);
+
+/// Returns the repeats of `considered`, among others that may be wrong.
+fn find_repeats_around<'a>(
+    candidates: &Candidates,
+    considered: impl Iterator<Item = &'a Candidate>,
+) -> Vec<(usize, f64)> {
+    let (mut all_bounds, mut by_bucket) = (RepeatBounds::NONE, FxHashMap::default());
+    for candidate in considered {
+        all_bounds.add_candidate(candidate);
+        by_bucket.entry(candidates.get_repeat_bucket(candidate)).or_insert(RepeatBounds::NONE).add_candidate(candidate);
+    }
+    candidates.find_pending_repeats(|candidate| {
+        let is_in_bounds = |bounds: &RepeatBounds| bounds.contains(candidate.cell_value, candidate.captured_at);
+        is_in_bounds(&all_bounds) && by_bucket.get(&candidates.get_repeat_bucket(candidate)).is_some_and(is_in_bounds)
+    })
+}
 
 /// Ranks the pending items with the indexes `listable`, up to the query's limit.
 pub fn rank_pending(candidates: &Candidates, listable: &[usize]) -> Vec<RankedItem> {
@@ -31,10 +48,11 @@ pub fn rank_pending(candidates: &Candidates, listable: &[usize]) -> Vec<RankedIt
         considered_count = considered_count.saturating_mul(GROWTH_FACTOR).min(keys.len());
         let next_key = (considered_count < keys.len()).then(|| *keys.select_nth_unstable(considered_count).1);
         let mut ranked = keys[..considered_count].to_vec();
-        let get_bucket = |(.., index): &RankKey| candidates.get_repeat_bucket(&pending[*index]);
-        let buckets: Option<FxHashSet<_>> = next_key.map(|_| ranked.iter().map(get_bucket).collect());
         let mut shares = vec![1.0; pending.len()];
-        let repeats = candidates.find_pending_repeats(|key| buckets.as_ref().is_none_or(|keys| keys.contains(&key)));
+        let repeats = match next_key {
+            Some(_) => find_repeats_around(candidates, ranked.iter().map(|(.., index)| &pending[*index])),
+            None => candidates.find_pending_repeats(|_| true),
+        };
         repeats.into_iter().for_each(|(index, share)| shares[index] = share);
         ranked.iter_mut().for_each(|(_, Reverse(Valued(value, _)), index)| *value *= shares[*index]);
         ranked.sort_unstable();

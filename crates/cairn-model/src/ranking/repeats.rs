@@ -6,6 +6,7 @@
 use geo::{Area, BoundingRect, Coord, Euclidean, Length, LineString, Polygon};
 
 use super::candidates::{Candidate, Membership};
+use crate::Timestamp;
 use crate::footprint::{Footprint, Outline};
 use crate::grid::Position;
 use crate::shape::METRES_PER_DEGREE;
@@ -79,6 +80,27 @@ impl Extent {
     }
 }
 
+/// The least value and the earliest time of some distinct candidates. Their repeats depend only on the items of their bucket
+/// that reach one of the two.
+#[derive(Clone, Copy)]
+pub struct RepeatBounds {
+    cell_value: f64,
+    captured_at: Timestamp,
+}
+
+impl RepeatBounds {
+    pub const NONE: Self = Self { cell_value: f64::INFINITY, captured_at: Timestamp::MAX };
+
+    pub fn add_candidate(&mut self, candidate: &Candidate) {
+        self.cell_value = self.cell_value.min(candidate.cell_value);
+        self.captured_at = self.captured_at.min(candidate.captured_at);
+    }
+
+    pub fn contains(&self, cell_value: f64, captured_at: Timestamp) -> bool {
+        cell_value >= self.cell_value || captured_at >= self.captured_at
+    }
+}
+
 /// Returns the share of its value that a report keeps after `better_count` more valuable ones: 1, 1/4, 1/256 and so on.
 /// A constant ratio would not do, because a hole that was last seen two months ago has a billionth of a new one's value.
 fn compute_repeat_share(better_count: usize) -> f64 {
@@ -87,20 +109,19 @@ fn compute_repeat_share(better_count: usize) -> f64 {
 
 /// Returns the index of each distinct candidate that repeats more valuable ones, with the share of its value that it
 /// keeps. The newest report of each ground keeps all, because it may contradict them. `extents` is by [`Candidate::index`].
-/// It leaves out the buckets whose keys fail `is_selected`.
+/// It leaves out the candidates that fail `is_selected`.
 pub fn find_repeats(
     candidates: &[Candidate],
     extents: &[Extent],
-    is_selected: impl Fn(u64) -> bool,
+    is_selected: impl Fn(&Candidate) -> bool,
 ) -> Vec<(usize, f64)> {
     let get_extent = |candidate: &Candidate| &extents[candidate.index as usize];
     let mut keys = Vec::with_capacity(candidates.len());
     keys.extend(
         (candidates.iter().zip(0_u32..))
             .filter(|(entry, _)| entry.gain_rule == GainRule::DISTINCT && entry.membership != Membership::Superseded)
-            .filter(|(entry, _)| !entry.is_unconfirmed)
-            .map(|(entry, index)| (get_extent(entry).get_bucket_key(entry.kind, entry.is_in_future), index))
-            .filter(|(key, _)| is_selected(*key)),
+            .filter(|(entry, _)| !entry.is_unconfirmed && is_selected(entry))
+            .map(|(entry, index)| (get_extent(entry).get_bucket_key(entry.kind, entry.is_in_future), index)),
     );
     keys.sort_unstable_by_key(|(bucket, _)| *bucket);
     // Of one bucket: the extent of the most valuable report of each ground, and each report with the index of its ground.

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::candidates::{Candidate, Candidates, Membership};
 use super::corrections::Replacements;
 use super::quotas::SourceQuotas;
-use super::repeats::Extent;
+use super::repeats::{Extent, RepeatBounds};
 use super::{Members, RankedItem, Ranking, Selection};
 use crate::Timestamp;
 use crate::fleet::NodeId;
@@ -80,27 +80,6 @@ enum Outlook<'a> {
     Listable,
     /// It is listed if its gain suffices at one of these steps.
     Competing(&'a [Step]),
-}
-
-/// The least value and the earliest time of some distinct candidates that could be listed. Their repeats depend only on the
-/// items of their bucket that reach one of the two.
-#[derive(Clone, Copy)]
-struct RepeatBounds {
-    cell_value: f64,
-    captured_at: Timestamp,
-}
-
-impl RepeatBounds {
-    const NONE: Self = Self { cell_value: f64::INFINITY, captured_at: Timestamp::MAX };
-
-    fn add_candidate(&mut self, candidate: &Candidate) {
-        self.cell_value = self.cell_value.min(candidate.cell_value);
-        self.captured_at = self.captured_at.min(candidate.captured_at);
-    }
-
-    fn contains(&self, contender: &Contender) -> bool {
-        contender.cell_value >= self.cell_value || contender.captured_at >= self.captured_at
-    }
 }
 
 pub struct Steps {
@@ -234,12 +213,13 @@ impl Steps {
     /// Returns false only if the item is not among the repeats that decide the value of a candidate which could be listed.
     /// Without its `footprint`, it may lie anywhere.
     pub fn may_change_repeats(&self, contender: &Contender, footprint: Option<Footprint>) -> bool {
+        let is_in_bounds = |bounds: &RepeatBounds| bounds.contains(contender.cell_value, contender.captured_at);
         let is_in_bucket_bounds = |footprint| {
             let bounds = self.repeat_bounds.get(&Extent::new(footprint).get_bucket_key(contender.kind, false));
-            bounds.is_some_and(|bounds| bounds.contains(contender))
+            bounds.is_some_and(is_in_bounds)
         };
         contender.can_repeat()
-            && contender.kind.is_some_and(|kind| self.kind_bounds[usize::from(kind.0)].contains(contender))
+            && contender.kind.is_some_and(|kind| is_in_bounds(&self.kind_bounds[usize::from(kind.0)]))
             && footprint.is_none_or(is_in_bucket_bounds)
     }
 
