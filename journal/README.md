@@ -21,6 +21,7 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [Custody, leases and incarnations](custody.md). Partly superseded by [incarnations](incarnations.md), [stream-retirement](stream-retirement.md).
 - [Bounded incarnation records, and receipts that a rollback voids](incarnations.md)
 - [Sets and custody for last copies, in place of dates and shares](last-copies-in-custody.md)
+- [Backup copies: the last running stations kept their archive to themselves](backup-copies.md)
 - [A satellite refills a wiped station oldest first, whatever the number of copies](sole-copy-at-a-station-regression.md)
 - [Ordering a station's records without a clock](record-order.md)
 - [Retiring streams](stream-retirement.md)

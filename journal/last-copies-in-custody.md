@@ -49,7 +49,7 @@ With the later fixes of satellites and of [the refill](refill-waits-for-second-c
 | Refused captures | 9,967 | 10,127 |
 | Saved | 532,803 | 532,641 |
 
-**On unused seeds, more is lost than with 0.4.0 (open).** Another model simulated the scenarios that 0.4.0 writes for seeds 38200000 to 38202999, once each.
+**On unused seeds, more was lost than with 0.4.0.** Another model simulated the scenarios that 0.4.0 writes for seeds 38200000 to 38202999, once each.
 
 | | 0.4.0 | b81bc03a |
 | --- | --- | --- |
@@ -57,7 +57,7 @@ With the later fixes of satellites and of [the refill](refill-waits-for-second-c
 | The same, without seed 38200633 | 261 | 255 |
 | Refused captures | 10,250 | 10,303 |
 
-Seed 38200633 wipes stations, satellites and robots repeatedly. It is no chance: at five run seeds it loses 17 to 64 with 0.4.0, 215 to 265 with 29f02f50, and 303 to 311 with b81bc03a. The first rise precedes 4d080aa0, and the second lies between 99147aef and 4c96ac1f. Neither cause has been traced.
+Seed 38200633 wipes stations, satellites and robots repeatedly. It is no chance: at five run seeds it loses 17 to 64 with 0.4.0, 215 to 265 with 29f02f50, and 303 to 311 with b81bc03a. The first rise precedes 4d080aa0, and the second lies between 99147aef and 4c96ac1f. [Backup copies](backup-copies.md) has the cause and the fix; the second rise was not traced by itself.
 
 **Cost.**
 
@@ -83,4 +83,4 @@ With the withdrawn limit on downloads, run seeds 1 to 48 passed; without it, see
 **Tests.** `cairn-core/src/tests/eviction/last_copies/`, `cairn-store/tests/store/early_eviction.rs`, and `tests/cases/full_robot_frees_copies_at_risk.py` on real processes.
 
 **A lead for seed 38200633.** With 29f02f50, 207 of the 218 lost payloads have 3 KB, and 208 were restored after a warning. Only robot-0 is never wiped. In its first 7,000 s, 0.4.0 sends it 1,140 observations, 29f02f50 938, and a later build 853, which roughly matches the added losses.
-0.4.0 relays 348 of them in contact 29 alone, and the later builds at most 40. The suspect is the limit of what a robot can pass on (ground-network.md); we have not tested that.
+0.4.0 relays 348 of them in contact 29 alone, and the later builds at most 40. The suspect is the limit of what a robot can pass on (ground-network.md); without that limit the seed loses 83.

@@ -119,5 +119,5 @@ The satellite now queues them as second copies, and that pass carries 13.0 MB. T
 | With the change | 0 | **15** | 2,781 | **1,259** |
 
 More observations are saved, and about as many more are lost in the wipes that follow, so the number that survives is unchanged.
-The losses under rule A stay open. At run seed 6 it is one payload of 1.7 MB that this pass, now full, does not reach; the other runs were not traced.
+The losses under rule A stayed until [satellites sent exposed copies to robots](backup-copies.md). At run seed 6 it is one payload of 1.7 MB that this pass, now full, does not reach; the other runs were not traced.
 Second copies leave in the order of their aliases. Sending the smallest first was not tried.

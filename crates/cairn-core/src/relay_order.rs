@@ -6,7 +6,7 @@
 use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 
-use cairn_model::alias::Alias;
+use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::item::Item;
 use cairn_model::transfer::{Deadline, TransferClass};
 use rustc_hash::FxBuildHasher;
@@ -50,6 +50,15 @@ pub fn create_relay_candidate(context: &Context, item: &Arc<Item>, class: Transf
 /// Returns a pseudo-random number. The numbers of different `seed`s are unrelated.
 pub fn hash_alias(alias: Alias, seed: impl Hash) -> u64 {
     FxBuildHasher.hash_one(FxBuildHasher.hash_one(alias) ^ FxBuildHasher.hash_one(seed))
+}
+
+/// Returns at most `count` members of `aliases`. The samples of different `seed`s are unrelated.
+pub fn select_sample(aliases: &AliasSet, count: u64, seed: impl Hash) -> AliasSet {
+    let mut selected = Vec::from_iter(aliases.iter());
+    if selected.len() as u64 > count {
+        selected.select_nth_unstable_by_key(count as usize, |alias| hash_alias(*alias, &seed));
+    }
+    selected.into_iter().take(count as usize).collect()
 }
 
 pub fn compute_age_cycles(context: &Context, item: &Item) -> f32 {

@@ -9,7 +9,8 @@
 //!    lists all again twice per cycle, because the hub may have lost some, and the robot evicted others.
 //! 3. The hub requests the needed ones that it lacks, and the robot sends them in the air time that its uploads leave.
 //! 4. The hub sends the robot needed copies until it has [`STOCK_COUNT`], so that its next uplinks are not idle either.
-//!    Those that the robot's planned contacts can pass on precede prefetch, and the others are spare.
+//!    Those that the robot's planned contacts can pass on precede prefetch, and the others are spare. Neither limit
+//!    applies to the [`ExposedCopies`] of a loss.
 //! 5. Both withdraw the copies that later receipts cover. The robot often brings those after its first list.
 //!
 //! Both also exchange all receipts, archive summaries and bookings, if those are few. Two robots only do steps 2 and 4.
@@ -182,7 +183,7 @@ struct HubView {
     replicated: AliasSet,
     /// What the hub holds beyond that.
     needed: AliasSet,
-    /// On a station: the part of `needed` that robots are sent first.
+    /// The part of `needed` that robots are sent first, whatever they hold and can pass on: each further holder protects it.
     exposed: ExposedCopies,
     /// The part of `needed` that robots are sent.
     stock: OnceLock<AliasSet>,
@@ -197,12 +198,7 @@ impl HubView {
         let targets = collect_targets(context, records);
         let replicated = collect_replicated(context, ledger, &targets, held)?;
         let needed = held.difference(&replicated);
-        let exposed = match context.role {
-            Role::Station => {
-                ExposedCopies::select(context, records, ledger, &needed, |set| set.select_first(STOCK_COUNT / 4))
-            }
-            _ => ExposedCopies::default(),
-        };
+        let exposed = ExposedCopies::select(context, records, ledger, &needed, |set| set.select_first(STOCK_COUNT));
         Some(Self {
             exposed,
             review_period_ms: compute_review_period_ms(needed.len() + replicated.count_streams() as u64),
@@ -223,7 +219,7 @@ impl HubView {
         }
     }
 
-    /// Returns up to `free_count` needed copies for a robot that has `listed`.
+    /// Returns the exposed copies for a robot that has `listed`, and further needed ones up to `free_count` in all.
     fn select_stock(
         &self,
         context: &Context,
@@ -232,6 +228,9 @@ impl HubView {
         listed: &AliasSet,
         free_count: u64,
     ) -> AliasSet {
+        let filter_unlisted = |set: &AliasSet| set.difference(listed).difference(&self.replicated);
+        let mut selected = filter_unlisted(self.exposed.aliases());
+        let Some(free_count @ 1..) = free_count.checked_sub(selected.len()) else { return selected };
         let stock = self.stock.get_or_init(|| {
             if context.role == Role::Station {
                 // Its items are not in memory.
@@ -244,17 +243,9 @@ impl HubView {
             ranked.sort_by(|left, right| right.0.total_cmp(&left.0));
             ranked.into_iter().take(STOCK_COUNT as usize).map(|(_, alias)| alias).collect()
         });
-        let [exposed, stock] =
-            [self.exposed.aliases(), stock].map(|set| set.difference(listed).difference(&self.replicated));
-        select_preferred(&exposed, &stock, free_count)
+        selected.insert_all(&filter_unlisted(stock).difference(&selected).select_first(free_count));
+        selected
     }
-}
-
-/// Returns about `count` aliases, those of `preferred` first. [`AliasSet::select_first`] may return more than its `count`.
-fn select_preferred(preferred: &AliasSet, others: &AliasSet, count: u64) -> AliasSet {
-    let mut selected = preferred.select_first(count);
-    selected.insert_all(&others.difference(&selected).select_first(count.saturating_sub(selected.len())));
-    selected
 }
 
 /// Returns the newest `max_count` members of `aliases`, of those that are at most [`MAX_AGE_CYCLES`] old. Older
@@ -675,7 +666,7 @@ impl RobotRelay {
             link.send_bulk(Message::RelayNeed(view.answer_list(&listed, inventory.held())).into_bytes());
         }
         let peer_copies = state.peer_copies.as_ref()?;
-        let free_count = STOCK_COUNT.checked_sub(peer_copies.difference(&view.replicated).len())?;
+        let free_count = STOCK_COUNT.saturating_sub(peer_copies.difference(&view.replicated).len());
         Some(view.select_stock(context, inventory, &self.offers, peer_copies, free_count))
     }
 
@@ -751,14 +742,6 @@ mod tests {
 
     fn create_set(sequences: Range<u32>) -> AliasSet {
         sequences.map(create_alias).collect()
-    }
-
-    #[test]
-    fn preferred_copies_in_more_streams_than_the_count_leave_no_room_for_others() {
-        let create_first = |stream| Alias { stream: cairn_model::alias::StreamId(stream), sequence: 0 };
-        let preferred: AliasSet = (1..=3).map(create_first).collect();
-        assert_eq!(select_preferred(&preferred, &create_set(0..10), 2), preferred);
-        assert_eq!(select_preferred(&preferred, &create_set(0..10), 5).len(), 5);
     }
 
     #[test]

@@ -418,7 +418,10 @@ pub fn poll_transfers(
 
 /// Notes that the driver has polled `transfer` for `peer`.
 pub fn record_departure(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeId, transfer: &Transfer) {
-    services.links[peer].await_acknowledgement(transfer.item.alias);
+    // A robot acknowledges only what it carries.
+    if services.links[peer].peer_role() != Role::Robot || transfer.priority.class == TransferClass::Archive {
+        services.links[peer].await_acknowledgement(transfer.item.alias);
+    }
     if services.links[peer].peer_role() == Role::Robot || services.links[peer].is_backbone() {
         services.links[peer].scheduler_mut().record_polled_transfer(transfer);
     }

@@ -1,5 +1,5 @@
-//! The copies that a known loss may have left at this station and at most one other. Carriers are loaded with them first,
-//! and a satellite delivers them ahead of cached copies that more stations hold.
+//! The copies that a known loss may have left at two stations or fewer. A station loads satellites with them first, both
+//! send them first to robots, and a satellite delivers them ahead of cached copies that more stations hold.
 
 use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
@@ -16,21 +16,21 @@ use crate::context::Context;
 use crate::planner::score::to_score;
 use crate::records::table::RecordTable;
 
-/// The gain of loading a copy that one other station has receipted, relative to one that none has. Losses are
+/// The gain of loading a copy that two stations hold, relative to one that fewer hold. Losses are
 /// correlated, and a station that is down cannot void its receipts.
 const RECEIPTED_GAIN: f32 = 0.25;
 
 #[derive(Default)]
 pub struct ExposedCopies {
     aliases: AliasSet,
-    /// The members of `aliases` that another station has a valid receipt for.
+    /// The members of `aliases` that two stations hold.
     receipted: AliasSet,
     /// No known loss includes a later capture.
     captured_before: Timestamp,
 }
 
-/// Returns when this station received the latest record of a loss that is not yet repaired.
-fn find_loss_time(context: &Context, records: &RecordTable, ledger: &ReceiptLedger) -> Option<Timestamp> {
+/// Returns when this node received the latest record of a loss that is not yet repaired.
+pub fn find_loss_time(context: &Context, records: &RecordTable, ledger: &ReceiptLedger) -> Option<Timestamp> {
     let has_loss = |record: &Incarnations| {
         record.is_recovering_from_loss() || record.history.as_ref().is_some_and(|it| !it.lost.streams.is_empty())
     };
@@ -42,7 +42,7 @@ fn find_loss_time(context: &Context, records: &RecordTable, ledger: &ReceiptLedg
 }
 
 impl ExposedCopies {
-    /// Selects from `aliases`. `limit_set` bounds those without and those with another station's receipt, separately.
+    /// Selects from `aliases`. `limit_set` bounds those that two stations hold, and the others, separately.
     pub fn select(
         context: &Context,
         records: &RecordTable,
@@ -65,13 +65,21 @@ impl ExposedCopies {
         if sole.is_empty() {
             return Self::default();
         }
-        let mut receipted = AliasSet::new();
+        // By the number of stations that hold them, which includes this node if it is one.
+        let mut by_count = [AliasSet::new(), AliasSet::new(), AliasSet::new()];
+        by_count[usize::from(context.role == Role::Station)] = sole;
         for station in fleet.iter_role(Role::Station).filter(|station| *station != context.id()) {
             let stored = ledger.collect_receipted(|author| author == station);
-            receipted.remove_all(&stored);
-            receipted.insert_all(&sole.intersection(&stored));
-            sole.remove_all(&stored);
+            for count in (0..by_count.len()).rev() {
+                let moved = by_count[count].intersection(&stored);
+                by_count[count].remove_all(&moved);
+                if let Some(next) = by_count.get_mut(count + 1) {
+                    next.insert_all(&moved);
+                }
+            }
         }
+        let [unreceipted, mut sole, receipted] = by_count;
+        sole.insert_all(&unreceipted);
         let [mut aliases, receipted] = [sole, receipted].map(limit_set);
         aliases.insert_all(&receipted);
         // A revocation has no time.

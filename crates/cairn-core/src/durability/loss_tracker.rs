@@ -26,7 +26,7 @@ use crate::records::spec::get_version_time;
 use crate::records::table::RecordTable;
 
 /// A station is presumed to have recovered this many cycles after the news of its loss, unless its record says otherwise.
-const RECOVERY_CYCLES: i64 = 16;
+pub const RECOVERY_CYCLES: i64 = 16;
 /// A health record may be this much older than the news of a loss that arrives in the same pass.
 const HEALTH_TOLERANCE_MS: i64 = 60_000;
 

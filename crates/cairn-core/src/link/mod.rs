@@ -33,4 +33,4 @@ pub mod table;
 #[cfg(test)]
 mod lasting_tests;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

@@ -62,7 +62,7 @@ pub(super) fn pass_demand(satellite: &mut Harness, demand: &Demand) {
 }
 
 /// Grants and takes all that `sender` offers to `peer` in `duration_s`. Returns the sequence numbers.
-pub(super) fn receive_transfers(sender: &mut Harness, peer: NodeId, duration_s: u32) -> Vec<u32> {
+pub(crate) fn receive_transfers(sender: &mut Harness, peer: NodeId, duration_s: u32) -> Vec<u32> {
     let mut transfers = Vec::new();
     for _ in 0..duration_s {
         for message in std::mem::take(&mut sender.sent) {

@@ -117,13 +117,17 @@ impl AirTime {
         }
     }
 
+    /// Returns whether this robot has relays for the robot of `link`, and that has no payloads for stations.
+    fn is_only_relay(&self, inventory: &Inventory, link: &Link) -> bool {
+        let is_peer_relaying = self.relaying_peers.contains(&link.peer()) && inventory.has_reservations(link.peer());
+        link.queue().has_class(TransferClass::Replication) && !is_peer_relaying
+    }
+
     /// Returns this robot's new share of a half-duplex `link` to another robot, if it must change. The directions have
     /// equal shares unless only one has payloads for stations.
     pub fn poll_relay_share(&mut self, context: &Context, inventory: &Inventory, link: &Link) -> Option<f64> {
-        let (peer, queue) = (link.peer(), link.queue());
-        let is_peer_relaying = self.relaying_peers.contains(&peer) && inventory.has_reservations(peer);
-        let is_only_relay = queue.has_class(TransferClass::Replication) && !is_peer_relaying;
-        if link.budget().is_half_duplex() && is_only_relay && !queue.is_reply_overdue(context.now) {
+        let (peer, is_only_relay) = (link.peer(), self.is_only_relay(inventory, link));
+        if link.budget().is_half_duplex() && is_only_relay && !link.queue().is_reply_overdue(context.now) {
             self.yielding_peers.insert(peer);
             (link.budget().air_time_share() < RELAY_UPLOAD_SHARE - 0.01).then_some(RELAY_UPLOAD_SHARE)
         } else {
@@ -172,6 +176,7 @@ impl AirTime {
             (true, true) if is_first_download && !receiver.is_offer_worth(price) => 0.5,
             (true, true) if !receiver.is_offer_worth(price) => max_upload_share,
             _ if is_relaying && has_spare_copy && (has_download || !has_upload) => RELAY_UPLOAD_SHARE,
+            (false, _) if self.is_only_relay(inventory, link) => RELAY_UPLOAD_SHARE,
             // The copies may be of unsaved observations, which endless downloads must not starve.
             (false, true) if has_spare_copy && !inventory.custody().is_empty() => 0.5,
             (true, true) if is_stalled => 0.5,

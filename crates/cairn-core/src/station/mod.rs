@@ -458,7 +458,7 @@ impl RoleHandler for Station {
         self.backlog.handle_tick(&services.context, &services.ledger, services.inventory.held());
         self.review_backbone(services);
         self.arrival_reporter.handle_tick(&services.context, &mut services.links);
-        self.relay.withdraw_replicated(services);
+        self.relay.handle_tick(services);
         replication::divide_air_time(services);
         self.loader.retry_failed(&mut self.candidates, services.context.now);
         let has_excess_backlog = self.relay.has_excess_backlog();

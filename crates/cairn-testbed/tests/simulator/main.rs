@@ -11,6 +11,7 @@ mod fixture;
 mod ground_networks;
 mod idle_senders;
 mod links;
+mod losses;
 mod open_failures;
 mod planner;
 mod recall_floor;

@@ -6,7 +6,7 @@
 //! A station is *remote* if no route of terrestrial links keeps up, or if each leads through a station that is full or
 //! whose reads or writes fail. It is *silent* if its planned link to a connected station is closed, and no satellite or
 //! robot has brought its health since. A silent station gets only spare air time, and only while at most 1,024
-//! observations wait for it.
+//! observations wait for it. While very few stations run, satellites also get [`backup`] copies.
 //!
 //! A station's *relay request* names the remote stations as *targets*, and itself while it lacks lost data that only
 //! those hold. A copy is *needed* while some target has not receipted it. Without a target, nothing is relayed.
@@ -18,7 +18,7 @@
 //! | The same backlog, for a station whose planned links are down | Ahead of prefetch only if the satellite meets it within a cycle, and only what no other satellite brings in time |
 //! | Satellite to station | What the station says that it lacks: custody, and then the oldest |
 //! | Robot to satellite or station | After its uploads, the needed copies that the peer lacks, from the best age on. It lists them in `Relaying`, and `RelayNeed` answers. |
-//! | To a robot | Up to 1,024 needed copies, first those that a loss has exposed. Of the others, only as many precede prefetch as its planned uplinks can pass on in two cycles. |
+//! | To a robot | First the copies that a loss has exposed, and then needed ones up to 1,024. Of those, only as many precede prefetch as its planned uplinks can pass on in two cycles. |
 //!
 //! Receipts arrive cycles late, so the oldest copies that seem needed have mostly arrived. The *best age* is therefore
 //! about 1.5 cycles, and rises with the targets' lag.
@@ -30,6 +30,7 @@
 //!
 //! While a target is running, robots transmit for all of each pass, and prefetch gets 15% of a half-duplex link.
 
+mod backup;
 mod link;
 mod outage;
 pub mod planner;

@@ -11,6 +11,7 @@ use cairn_model::record_body::Booking;
 use cairn_model::transfer::{Priority, TransferClass};
 use prost::Message as _;
 
+use super::backup::BackupSelector;
 use super::link::RelayLink;
 use super::outage::{are_cut_off, filter_late};
 use super::schedule::{Backlog, HORIZON_CYCLES, Holding, Pass, Schedule};
@@ -22,7 +23,7 @@ use crate::link::connection::Link;
 use crate::link::table::LinkTable;
 use crate::planner::bookings::{decode_aliases, encode_delivery};
 use crate::planner::placement::Holders;
-use crate::relay_order::{RelayWindow, hash_alias};
+use crate::relay_order::{RelayWindow, select_sample};
 use crate::robot_relay::collect_targets;
 use crate::services::Services;
 use crate::station::backlog::ReplicationBacklog;
@@ -129,13 +130,8 @@ impl LoadPlan<'_> {
                 pool = missing;
             }
         }
-        let mut selected = Vec::from_iter(pool.iter());
-        if selected.len() as u64 > count {
-            let seed = (context.id(), link.opened_at());
-            selected.select_nth_unstable_by_key(count as usize, |alias| hash_alias(*alias, seed));
-        }
         state.oldest = AliasSet::new();
-        state.add_redundant(&selected.into_iter().take(count as usize).collect());
+        state.add_redundant(&select_sample(&pool, count, (context.id(), link.opened_at())));
     }
 }
 
@@ -153,6 +149,7 @@ pub struct Relay {
     has_excess_backlog: bool,
     /// Whether the last plan was for stations that are cut off, and lack more than can be ranked. See [`super::outage`].
     is_outage: bool,
+    backup: BackupSelector,
 }
 
 impl Relay {
@@ -220,9 +217,14 @@ impl Relay {
         self.has_new_receipt = true;
     }
 
+    pub fn handle_tick(&mut self, services: &mut Services) {
+        self.backup.record_losses(services);
+        self.withdraw_replicated(services);
+    }
+
     /// Withdraws the relayed copies that every station has now receipted. The first plan of a pass precedes the receipts
     /// that its satellite brings.
-    pub fn withdraw_replicated(&mut self, Services { context, ledger, links, .. }: &mut Services) {
+    fn withdraw_replicated(&mut self, Services { context, ledger, links, .. }: &mut Services) {
         if self.withdrawal_timer.poll(context.now, WITHDRAWAL_PERIOD_MS) {
             self.withdraw_archived(context.now, links);
         }
@@ -351,7 +353,8 @@ impl Relay {
         let partial_class =
             state.is_relaying.then_some(state.get_class()).or(has_silent_target.then_some(TransferClass::Spare));
         let unsent = missing_at_silent.difference(link.holdings()).difference(&required);
-        let spare = groups.select_for_relay(state.window, &unsent, MAX_SPARE_COUNT);
+        let mut spare = groups.select_for_relay(state.window, &unsent, MAX_SPARE_COUNT);
+        spare.insert_all(&self.backup.select_copies(&services.context, held, link, silent.len()).difference(&required));
         link.scheduler_mut().rerank(services.context.now, |transfer| match transfer.priority.class {
             TransferClass::Replication => state.compute_priority(&services.context, &transfer.item, peer),
             TransferClass::Spare if !spare.contains(transfer.item.alias) => {

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use cairn_model::alias::AliasSet;
 use cairn_model::item::Item;
-use cairn_model::message::RelayNeed;
+use cairn_model::message::{Hello, RelayNeed};
 use cairn_model::plan::{Contact, ContactPlan};
 use cairn_model::record_body::RelayRequest;
 
 use super::*;
+use crate::link::tests::receive_transfers;
 
 /// Returns a robot with a link to `peer` and 20 cached items, which fill it. `SECOND_STATION` is a relay target.
 fn create_full_robot(peer: NodeId) -> Harness {
@@ -74,12 +75,13 @@ fn robot_with_a_busy_uplink_takes_relays_ahead_of_prefetch() {
     assert!(robot.sent.iter().any(|message| matches!(message, Message::RelayNeed(need) if need.precedes_prefetch)));
 }
 
-#[test]
-fn relays_between_robots_get_the_air_time_unless_both_have_some() {
+/// Returns a robot with 20 cached items, and a half-duplex link to [`ROBOT`] that opens `delay_ms` after its start.
+fn create_relaying_robot(delay_ms: i64) -> Harness {
     let mut robot = Harness::new(SECOND_ROBOT);
+    robot.advance_clock(delay_ms);
     let contact = Contact {
-        start_at: START,
-        end_at: START + 400_000,
+        start_at: START + delay_ms,
+        end_at: START + delay_ms + 400_000,
         node_a: ROBOT,
         node_b: SECOND_ROBOT,
         rate_ab_bps: 500_000,
@@ -94,13 +96,31 @@ fn relays_between_robots_get_the_air_time_unless_both_have_some() {
     request_relays(&mut robot, ROBOT);
     robot.pass_message(ROBOT, Message::RelayNeed(RelayNeed { precedes_prefetch: true, ..RelayNeed::default() }));
     robot.pass_message(ROBOT, Message::Relaying(AliasSet::new().to_encoded()));
-    let find_peer_share = |robot: &mut Harness| {
-        (0..2).for_each(|_| robot.advance_clock(1000));
-        robot.sent.iter().rev().find_map(|message| match message {
-            Message::AirTime(share) => Some((share * 100.0).round()),
-            _ => None,
-        })
-    };
+    robot
+}
+
+fn find_peer_share(robot: &mut Harness) -> Option<f32> {
+    (0..2).for_each(|_| robot.advance_clock(1000));
+    robot.sent.iter().rev().find_map(|message| match message {
+        Message::AirTime(share) => Some((share * 100.0).round()),
+        _ => None,
+    })
+}
+
+#[test]
+fn stranded_robot_without_uploads_takes_the_air_time_only_while_it_has_relays() {
+    let mut robot = create_relaying_robot(2 * CYCLE_MS);
+    robot.pass_message(ROBOT, Message::Hello(Hello { lease_s: 600, ..Hello::default() }));
+    assert_eq!(find_peer_share(&mut robot), Some(15.0));
+    // A robot acknowledges no relay.
+    assert_eq!(receive_transfers(&mut robot, ROBOT, 60).len(), 20);
+    robot.pass_message(ROBOT, Message::AirTime(0.15));
+    assert_eq!(find_peer_share(&mut robot), Some(50.0));
+}
+
+#[test]
+fn relays_between_robots_get_the_air_time_unless_both_have_some() {
+    let mut robot = create_relaying_robot(0);
     assert_eq!(find_peer_share(&mut robot), Some(15.0));
     assert_eq!(offer_item(&mut robot, ROBOT, 20, TransferClass::Replication), OfferStatus::Granted);
     assert_eq!(find_peer_share(&mut robot), Some(50.0));

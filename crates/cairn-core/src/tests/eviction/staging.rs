@@ -76,3 +76,19 @@ fn satellite_evicts_a_payload_that_a_demand_names_after_the_others() {
     assert!(!victims.is_empty());
     assert!(collect_victims(&victims).intersection(&victims).is_empty());
 }
+
+#[test]
+fn backup_copy_displaces_only_unreserved_cache() {
+    for is_staged in [false, true] {
+        let mut satellite = configure_small_node(Harness::new(SATELLITE).config, STATION);
+        save_items(&mut satellite, STATION, &Vec::from_iter(0..21));
+        for sequence in 0..20 {
+            if is_staged {
+                offer_delivery(&mut satellite, STATION, sequence, 1e-7);
+            }
+            satellite.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(STATION));
+        }
+        offer_item(&mut satellite, STATION, 20, TransferClass::Spare);
+        assert_eq!(satellite.node.get_status().counters.evicted_count == 0, is_staged);
+    }
+}

@@ -93,3 +93,55 @@ fn satellite_gets_spare_copies_for_a_silent_station_only_while_they_are_few() {
         assert_eq!(station.list_offered().first().map(|(_, class)| *class), expected, "{item_count} items");
     }
 }
+
+/// Returns the classes of what a station with 1,100 observations offers a satellite. All are receipted, so no backlog waits.
+fn list_backup_classes(is_linked: bool, news: Option<(&[Record], i64)>) -> Vec<TransferClass> {
+    let mut station = create_chain_end();
+    station.held = (0..1100).map(create_alias).collect();
+    station.config.storage_bytes = 1 << 30;
+    station.answers_loads = true;
+    station.restart_node();
+    station.open_link(SECOND_STATION);
+    pass_routes(&mut station, Some((2, 2)));
+    for peer in [SECOND_STATION, THIRD_STATION, FOURTH_STATION] {
+        station.pass_record(SECOND_STATION, &sign_incarnations(peer, 1, &[1], &[]));
+        station.pass_record(SECOND_STATION, &sign_receipt(peer, 1, &Vec::from_iter(0..1100)));
+    }
+    if let Some((records, age_ms)) = news {
+        for record in records {
+            station.pass_record(SECOND_STATION, record);
+            station.advance_clock(1000);
+        }
+        station.advance_clock(age_ms);
+        pass_routes(&mut station, Some((2, 2)));
+    }
+    if !is_linked {
+        station.pass_event(Event::LinkClosed { peer: SECOND_STATION });
+        // The stations behind that one are presumed alive for 8 cycles after a start.
+        station.advance_clock(9 * CYCLE_MS);
+    }
+    station.sent.clear();
+    station.open_link(SATELLITE);
+    station.pass_message(SATELLITE, Message::Inventory(Inventory { is_last: true, ..Default::default() }));
+    station.advance_clock(1000);
+    let mut classes: Vec<_> = station.list_offered().into_iter().map(|(_, class)| class).collect();
+    classes.dedup();
+    classes
+}
+
+#[test]
+fn only_running_station_loads_backup_copies_whatever_the_receipts_of_silent_ones() {
+    assert_eq!(list_backup_classes(true, None), []);
+    assert_eq!(list_backup_classes(false, None), [TransferClass::Spare]);
+}
+
+#[test]
+fn small_fleet_loads_backup_copies_for_sixteen_cycles_after_a_repaired_loss() {
+    let records = [(2, true), (3, false)].map(|(version, is_recovering)| {
+        let history = Some(DiskHistory { is_recovering, ..DiskHistory::default() });
+        let body = Incarnations { valid: vec![2], revoked: vec![1], history };
+        sign_record(RecordKind::INCARNATIONS, 0, SECOND_STATION, version, &body)
+    });
+    assert_eq!(list_backup_classes(true, Some((&records, 15 * CYCLE_MS))), [TransferClass::Spare]);
+    assert_eq!(list_backup_classes(true, Some((&records, 17 * CYCLE_MS))), []);
+}

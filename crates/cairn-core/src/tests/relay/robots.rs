@@ -151,6 +151,35 @@ fn relays_precede_prefetch_only_up_to_what_the_robot_can_pass_on() {
 }
 
 #[test]
+fn satellite_sends_exposed_copies_to_a_robot_that_can_pass_on_nothing_and_has_its_stock() {
+    let mut satellite = Harness::new(SATELLITE);
+    satellite.config.storage_bytes = 1 << 30;
+    for name in ["station-2", "station-3"] {
+        let member = Member { name: name.into(), role: Role::Station, is_revoked: false };
+        Arc::make_mut(&mut satellite.config.fleet).nodes.push(member);
+    }
+    satellite.restart_node();
+    (0..9).for_each(|sequence| satellite.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(STATION)));
+    satellite.open_link(SECOND_ROBOT);
+    request_relays(&mut satellite, SECOND_ROBOT);
+    // Three stations hold observations 0 to 2, two hold 3 to 5, and one holds 6 to 8.
+    for (station, count) in [(STATION, 9), (THIRD_STATION, 6), (FOURTH_STATION, 3)] {
+        satellite.pass_record(SECOND_ROBOT, &sign_incarnations(station, 1, &[1], &[]));
+        satellite.pass_record(SECOND_ROBOT, &sign_receipt(station, 1, &Vec::from_iter(0..count)));
+    }
+    sign_disk_replacement(SECOND_STATION).iter().for_each(|record| satellite.pass_record(SECOND_ROBOT, record));
+    let need = RelayNeed { precedes_prefetch: true, max_relay_bytes: Some(0), ..RelayNeed::default() };
+    satellite.pass_message(SECOND_ROBOT, Message::RelayNeed(need));
+    satellite.pass_message(SECOND_ROBOT, Message::Relaying(create_set(100..2000).to_encoded()));
+    (0..2).for_each(|_| satellite.advance_clock(6000));
+    let offered = drain_offers(&mut satellite, SECOND_ROBOT);
+    let groups: Vec<AliasSet> =
+        offered.chunks(3).map(|group| group.iter().copied().map(create_alias).collect()).collect();
+    assert_eq!(groups, [create_set(6..9), create_set(3..6)]);
+    assert!(satellite.iter_offer_entries().all(|entry| entry.get_class() == TransferClass::Replication));
+}
+
+#[test]
 fn robot_states_the_volume_of_its_planned_uplinks_less_its_captures() {
     let [idle_bytes, loaded_bytes] = [0, 2].map(|capture_count| {
         let mut robot = Harness::new(ROBOT);
