@@ -20,7 +20,7 @@ COLUMNS = ["lost_count", "refused_count", "saved_count", "entry_recall"]
 
 
 def run_cairn(executable: Path, arguments: list[str | Path], expected_file: Path) -> None:
-    """Runs a command that exits with 1 both on an error and on a broken promise, which only `expected_file` tells apart."""
+    """Raises unless the command writes `expected_file`. Exit status 1 can also mean a broken promise."""
     command = [executable.absolute(), *arguments, "--threads", "1"]
     result = subprocess.run(command, capture_output=True, text=True, check=False)
     if result.returncode not in (0, 1) or not expected_file.exists():
