@@ -63,6 +63,9 @@ impl HeldPages {
         {
             return false;
         }
+        // An operator's command inserts the slices of all nodes, and must not scan them after each.
+        let may_replace_pages =
+            !is_plan || self.is_void(&record) || self.plan.iter().next().is_none_or(|first| record.key <= first.key);
         let pages = if is_plan { &mut self.plan } else { &mut self.manifest };
         let is_newer = pages.get(record.key).is_none_or(|held| record.is_newer_than(held));
         if pages.get(record.key) == Some(&record) || self.superseded.contains(&record) {
@@ -72,7 +75,9 @@ impl HeldPages {
         let superseded = other_version.filter(|page| page.key.is_mergeable_page());
         let is_changed = is_newer || superseded.is_some();
         self.superseded.extend(superseded);
-        self.remove_replaced_pages();
+        if may_replace_pages {
+            self.remove_replaced_pages();
+        }
         is_changed
     }
 

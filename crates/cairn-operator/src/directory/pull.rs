@@ -91,9 +91,10 @@ impl Operator {
         let in_force = operator.verify_pages(records)?;
         if directory.join(MANIFEST_FILE).exists() {
             operator.manifest_pages = operator.read_pages(MANIFEST_FILE)?;
+        } else if let Some(delegation) = in_force.get_delegation() {
+            // It verifies a plan whose manifest is lost.
+            operator.keys.public_keys.update_delegation(delegation);
         }
-        // The station's delegation verifies a plan whose manifest is lost.
-        in_force.get_delegation().inspect(|page| operator.keys.public_keys.update_delegation(page));
         if directory.join(PLAN_FILE).exists() {
             operator.plan_pages = operator.read_pages(PLAN_FILE)?;
         }

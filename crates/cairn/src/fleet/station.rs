@@ -93,7 +93,16 @@ impl<'a> Recipient<'a> {
         let mut records = records.to_vec();
         records.sort_by_key(|record| record.key != get_delegation_key());
         for batch in split_by_size(&records, PUBLISH_BATCH_BYTES, |record| record.as_bytes().len()) {
-            self.client.publish_records(batch.iter().map(Record::as_bytes)).await?;
+            let result = self.client.publish_records(batch.iter().map(Record::as_bytes)).await;
+            // The node belongs to this fleet, so no other page can be invalid to it.
+            let has_signing_key = self.in_force.get_generation() > 0 || records[0].key == get_delegation_key();
+            ensure!(
+                !(has_signing_key && result.as_ref().is_err_and(|error| error.get_status() == Some(400))),
+                "node {:?}, of release {}, does not verify the signing key; publish at a station of release 0.5.0 or later",
+                self.status.node,
+                self.status.version
+            );
+            result?;
         }
         Ok(self.client.get_status().await?)
     }

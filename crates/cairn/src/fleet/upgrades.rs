@@ -37,7 +37,7 @@ pub fn delegate_signing(operator: &mut Operator, directory: &Path, arguments: Up
     let is_first = operator.get_generation() == 0;
     if is_first && !arguments.force && !operator.get_manifest().members.is_empty() {
         let ability = "verify a signing key. Those of release 0.4.0 would go on linking and saving, but would get no plan, \
-                       retraction or area that it signs";
+                       retraction or area that it signs, and robots' checks would fail for lack of the last two";
         check_upgrades(operator, arguments, ability, |health| {
             health.details.as_ref().is_some_and(|it| it.run_id.is_some())
         })?;
