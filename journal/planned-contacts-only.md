@@ -13,4 +13,10 @@
 
 **Limits.** The peers' beacons and their sending rates are their own. A node with a wrong clock that restarts more often than daily never reaches its unplanned link.
 
-**Test.** `cairn/tests/operator/billed_links.rs` counts a real robot's datagrams at a relay that always forwards.
+**Test.** `cairn/tests/operator/billed_links.rs` counts a real robot's datagrams at a relay that always forwards. For two contacts of 30 s at 32 kbit/s, as a share of the booked volume:
+
+| Robot | Sent |
+| --- | --- |
+| Unlimited | 3.84 |
+| Limited, with the floor of 64 kbit/s | 1.25 |
+| Limited | 0.67 in each of three runs, and 0.94 with contacts of 40 s |

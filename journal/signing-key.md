@@ -43,9 +43,27 @@ A range alone was not enough. These paths would have let a thief's change outlas
 - **The root page can overtake its delegation on a link,** because it has the lowest key. It is then refused once and requested again, like any record whose author the manifest lacked.
 - **Two copies can give one generation to different keys.** A station refuses the second. If they enter at two isolated stations, the later delegation wins, the other key's pages stay until the next one, and `delegate` repairs that.
 
+## On real processes
+
+Twelve nodes ran on a loaded host, and six robots put four observations a second each. A thief retracted a robot's whole history, undid a true retraction, moved the areas and replaced the plan.
+One robot was unreachable from then on, and captured 30 observations. During the replacement, six nodes were killed, and a station got a new disk, the bundle of its enrolment, and an archive with the thief's manifest.
+The robot returned with a bundle that the old key had signed afterwards.
+
+| Three runs | |
+| --- | --- |
+| Acknowledged puts that all three stations listed | 634 of 634, 648 of 648, 630 of 630 |
+| From the robot's start until all twelve had the operator's manifest | 0.3 s each |
+| Until its answer had a new claim, and exactly the 25 true hazards | 4.8 to 5.5 s |
+
+A fleet that 0.4.0 had created ran with a station, a satellite and a robot of that release, once. `delegate` listed those three and refused. After `--force` they took the delegation's pages, refused the signing key's, and went on saving and catching up.
+A robot of 0.4.0 kept its claims after a new plan, and lost them after a retraction. A second delegation, which the root key signs, brought all three up to date, and so did their upgrade.
+
+**Found on the way.** A link could open before the driver's first tick. The node's first health record then lacked the driver's part for ten minutes, and `delegate` took the node for an old release.
+
 ## Limits
 
 Until the replacement arrives, a thief can hide hazards, and can sign content that is large or costly. A node whose disk and `received.records` are both lost trusts the key of its bundle until its next link.
+A backup from an earlier generation signs lower numbers, so in a pull its change of a value loses to any of a later generation, whichever came first.
 Keys do not expire, because no check may read a clock.
 
 **Tests.** `cairn-operator/tests/operator/delegation.rs` delivers a thief's and the operator's pages in random orders, with restarts. `cairn/tests/operator/signing_keys.rs` replaces a stolen key on five real processes.

@@ -73,7 +73,8 @@ impl Operator {
             return Ok(Vec::new());
         }
         let (remote, mut replaced) = (in_force.to_manifest()?, self.manifest.clone());
-        replaced.copy_delegable_sections(&remote);
+        replaced.merge_manifest(&remote);
+        replaced.copy_areas(&remote);
         let mut changes = replaced.list_changes(&self.manifest);
         if let Some((page, remote_page)) =
             get_first_page(&self.plan_pages).zip(get_first_page(in_force.get_plan_pages()))

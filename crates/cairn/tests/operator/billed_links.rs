@@ -10,10 +10,10 @@ use jiff::Timestamp;
 use crate::restarts::enrol_node;
 use crate::workspace::{CONTACT_HEADER, NodeProcess, Workspace, start_clock};
 
-const SPEED: f64 = 20.0;
+const SPEED: f64 = 10.0;
 /// Below the rate that a sender otherwise allows itself whatever the plan says.
 const RATE_BPS: u32 = 32_000;
-const CONTACTS_S: [[u32; 2]; 2] = [[40, 80], [140, 180]];
+const CONTACTS_S: [[u32; 2]; 2] = [[20, 50], [90, 120]];
 
 /// The time in node seconds, and the size with IP and UDP headers, of each datagram that the robot has sent.
 type Meter = Arc<Mutex<Vec<(f64, usize)>>>;
@@ -86,16 +86,16 @@ fn sleep_until(clock: ClockSetting, time_s: f64) {
 fn limited_robot_sends_at_most_its_booked_volume_and_nothing_between_contacts() {
     let workspace = Workspace::new();
     let (clock, meter, _nodes) = start_fleet(&workspace, &CONTACTS_S);
-    sleep_until(clock, 220.0);
+    sleep_until(clock, 150.0);
     let datagrams = meter.lock().unwrap().clone();
-    // The margin is a second of real time, for the closing datagrams on a loaded host.
+    let booked_bytes: u32 = CONTACTS_S.iter().map(|[start_s, end_s]| (end_s - start_s) * RATE_BPS / 8).sum();
+    let ratio = datagrams.iter().map(|(_, size_bytes)| *size_bytes as f64).sum::<f64>() / f64::from(booked_bytes);
+    println!("the robot has sent {ratio:.3} of its booked volume");
+    // The margin is 2 s of real time, for the closing datagrams on a loaded host.
     let is_booked = |time_s| {
         CONTACTS_S.iter().any(|[start_s, end_s]| (f64::from(*start_s)..f64::from(end_s + 20)).contains(time_s))
     };
     assert_eq!(datagrams.iter().map(|(time_s, _)| time_s).find(|time_s| !is_booked(time_s)), None);
-    let booked_bytes: u32 = CONTACTS_S.iter().map(|[start_s, end_s]| (end_s - start_s) * RATE_BPS / 8).sum();
-    let ratio = datagrams.iter().map(|(_, size_bytes)| *size_bytes as f64).sum::<f64>() / f64::from(booked_bytes);
-    println!("the robot has sent {ratio:.3} of its booked volume");
     assert!((0.2..1.1).contains(&ratio), "{ratio}");
 }
 
@@ -109,7 +109,7 @@ fn limited_robot_without_a_coming_contact_opens_one_short_link_for_its_plan() {
     let _rover = workspace.start_node("rover");
     workspace.wait_until("rover", "status", |status| status["plan_number"] == plan_number);
     let received_s = clock.get_elapsed_s(get_real_time_us(), SPEED);
-    sleep_until(clock, received_s + 120.0);
+    sleep_until(clock, received_s + 80.0);
     let (last_s, _) = *meter.lock().unwrap().last().unwrap();
     assert!(last_s < received_s + 50.0, "{last_s} s, {received_s} s");
 }

@@ -194,6 +194,24 @@ fn stolen_signing_key_is_replaced_under_load_while_a_robot_is_away() {
     });
 }
 
+/// The root page precedes the delegation on a link, and is refused at first.
+#[test]
+fn one_link_brings_a_new_signing_key_and_all_that_it_has_signed() {
+    let workspace = Workspace::new();
+    workspace.run_command("fleet init");
+    enrol_node(&workspace, "north", "station");
+    enrol_node(&workspace, "rover", "robot");
+    sign_plan(&workspace, &["rover,north"]);
+    let _north = workspace.install_bundle("north");
+    workspace.copy_directory("fleet/bundles/rover", "rover");
+    workspace.run_command("fleet delegate --force");
+    fs::remove_file(workspace.0.path().join("fleet/operator.key")).unwrap();
+    workspace.run_command(&format!("fleet retract {:064x}", 1));
+    workspace.run_command("fleet publish --config north");
+    let _rover = workspace.start_node("rover");
+    wait_until_applied(&workspace, "fleet", &["rover"]);
+}
+
 #[test]
 fn successor_imports_the_archive_and_the_unsaved_observations_of_the_previous_fleet() {
     let (workspace, release) = (Workspace::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released/6ddc201"));
