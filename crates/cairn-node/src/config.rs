@@ -459,6 +459,7 @@ tokens = [{ secret = "0123456789abcdef", scope = "write" }]
             ("1_000_000", "\"big\"", ["line 3", "storage_bytes"]),
             ("[link]", "polcy = 1\n[link]", ["line 4", "polcy"]),
             ("[link]", "max_payload_bytes = 0\n[link]", ["line 4", "max_payload_bytes 0"]),
+            ("[link]", "[link]\nmulticast_address = \"[::2]:1\"", ["line 5", "link.multicast_address [::2]:1"]),
             ("[api]", "[api]\nlisten = \"0.0.0.0:80\"", ["line 7", "api.listen 0.0.0.0:80"]),
             ("0123456789abcdef", "short", ["line 7", "api.tokens entry 1"]),
             (

@@ -75,6 +75,45 @@ fn closed_links_and_unknown_senders_get_silence() {
     }
 }
 
+/// Even node indexes are on the satellite's host, and odd ones on another.
+#[test]
+fn datagram_to_a_group_costs_the_beam_once_and_reaches_each_robot_by_itself() {
+    let robots = [1, 2, 3, 4, 5].map(NodeId);
+    let mut contacts = robots.map(|node_b| Contact { node_b, ..CONTACT });
+    (contacts[2].loss, contacts[4].start_at) = (0.5, 300_000);
+    let find_beam = |sender, _| (sender == A).then_some(Beam { down_bps: 8_000_000, is_multicast: true });
+    // Each reserves its port number, as in `Port::private_address`.
+    let reservations = [0, 1].map(|_| Port::bind((Ipv4Addr::LOCALHOST, 0).into()).unwrap());
+    let addresses = Vec::from_iter(reservations.iter().map(|port| port.private_address));
+    let clock = ScenarioClock::start_now(0, 1.0);
+    let emulators = [0, 1].map(|own_index| {
+        let hosts = HostList { addresses: addresses.clone(), own_index };
+        let emulator = Emulator::bind_host(hosts, 6, &contacts, find_beam, 1.0, 1).unwrap();
+        emulator.start_clock(clock);
+        emulator
+    });
+    emulators[0].override_link(A, robots[3], |link| link.rate_factor = 0.25);
+    let bind_group_socket = |node: NodeId| {
+        UdpSocket::bind(to_group_address(emulators[node.index() % 2].get_private_address(node))).unwrap()
+    };
+    let (satellite, sockets) = (bind_group_socket(A), robots.map(bind_group_socket));
+    for _ in 0..100 {
+        satellite.send_to(&[7; 72], emulators[0].get_public_address(A)).unwrap();
+    }
+    let counts = std::iter::zip(&sockets, [100, 100, 0, 0, 0]).map(|(socket, expected_count)| {
+        let is_received = |index: &usize| {
+            socket
+                .set_read_timeout(Some(Duration::from_millis(if *index < expected_count { 10_000 } else { 300 })))
+                .unwrap();
+            socket.recv(&mut [0; 100]).is_ok_and(|length| length == 72)
+        };
+        (0..).take_while(is_received).count()
+    });
+    let counts = Vec::from_iter(counts);
+    assert!(matches!(counts[..], [100, 100, 35..=65, 12..=38, 0]), "{counts:?}");
+    assert_eq!(emulators[0].list_beam_traffic()[0].1.wire_bytes, 10_000);
+}
+
 #[test]
 fn a_full_receive_buffer_is_counted() {
     let port = Port::bind(([127, 0, 0, 1], 0).into()).unwrap();
