@@ -31,6 +31,31 @@ groups:
         annotations:
           summary: "No station has a report of {{ $labels.node }} from the last 3 hours."
 
+      - alert: CairnPassesMissed
+        expr: max by (node, role) (cairn_fleet_unreported_passes unless on (instance, node) cairn:outdated_report) >= 3
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has sent no report in {{ $value }} planned passes, although their satellites have reported since."
+
+      # A large fleet always has some entries without notice, so these two go by shares.
+      - record: cairn:recent_entries
+        expr: sum(max by (node) (last_over_time(cairn_fleet_recent_entries[10m])))
+
+      - alert: CairnBlindEntries
+        expr: sum(max by (node) (last_over_time(cairn_fleet_blind_entries[10m]))) / cairn:recent_entries > 0.1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the recent entries had under half of their ground's hazards. `cairn entries --poorly-supplied` says where and why."
+
+      - alert: CairnEntryClaimsOld
+        expr: sum(max by (node) (last_over_time(cairn_fleet_old_claim_entries[10m]))) / cairn:recent_entries > 0.25
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the recent entries had no claim from the last two contact cycles, so those robots' checks failed."
+
       - record: cairn:waiting_observations
         expr: >
           sum(cairn_unsaved_observations

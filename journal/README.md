@@ -124,6 +124,7 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [Revising a contact plan](plan-revision.md)
 - [Watching a fleet from its stations](monitoring.md)
 - [The dashboard](dashboard.md)
+- [Entry recall in the field](entry-recall-in-the-field.md)
 
 ## Testing, measurement and the rest
 

@@ -400,3 +400,32 @@ tests:
       - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
         eval_time: 5h
         exp_samples: *slow_station_alerts
+
+  - name: missed passes count by the newest report, and blind entries and old claims by their share at any station
+    interval: 5m
+    input_series:
+      - { series: 'cairn_fleet_report_age_seconds{instance="north",node="dead",role="robot"}', values: 0+300x24 }
+      - { series: 'cairn_fleet_capacity_bytes{instance="north",node="dead",role="robot"}', values: 100x24 }
+      - { series: 'cairn_fleet_unreported_passes{instance="north",node="dead",role="robot"}', values: 0x5 1x5 2x5 3x6 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="north",node="rover",role="robot"}', values: 600x24 }
+      - { series: 'cairn_fleet_capacity_bytes{instance="north",node="rover",role="robot"}', values: 100x24 }
+      - { series: 'cairn_fleet_unreported_passes{instance="north",node="rover",role="robot"}', values: 2x24 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="south",node="rover",role="robot"}', values: 9000x24 }
+      - { series: 'cairn_fleet_capacity_bytes{instance="south",node="rover",role="robot"}', values: 100x24 }
+      - { series: 'cairn_fleet_unreported_passes{instance="south",node="rover",role="robot"}', values: 4x24 }
+      - { series: 'cairn_fleet_blind_entries{instance="north",node="rover",role="robot"}', values: 0x17 1x6 }
+      - { series: 'cairn_fleet_blind_entries{instance="south",node="rover",role="robot"}', values: 0x24 }
+      - { series: 'cairn_fleet_recent_entries{instance="north",node="dead",role="robot"}', values: 2x24 }
+      - { series: 'cairn_fleet_old_claim_entries{instance="north",node="dead",role="robot"}', values: 0x17 1x6 }
+      - { series: 'cairn_fleet_recent_entries{instance="north",node="rover",role="robot"}', values: 2x24 }
+      - { series: 'cairn_fleet_old_claim_entries{instance="north",node="rover",role="robot"}', values: 1x24 }
+      - { series: 'cairn_fleet_recent_entries{instance="south",node="rover",role="robot"}', values: 1x24 }
+      - { series: 'cairn_fleet_old_claim_entries{instance="south",node="rover",role="robot"}', values: 1x24 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 85m, exp_samples: [] }
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 100m
+        exp_samples:
+          - { labels: '{alertname="CairnBlindEntries"}', value: 1 }
+          - { labels: '{alertname="CairnEntryClaimsOld"}', value: 1 }
+          - { labels: '{alertname="CairnPassesMissed",node="dead"}', value: 1 }

@@ -10,9 +10,9 @@ import pytest
 from playwright.sync_api import Page, expect
 
 from dashboard_support import browser as browser
-from dashboard_support import open_dashboard, submit_search
+from dashboard_support import edit_responses, open_dashboard, submit_search
 from dashboard_support import page as page
-from support import START, Endpoint, build_box, start_cairn, wait_until
+from support import CAIRN, MARKUP, START, Endpoint, build_box, start_cairn, wait_until
 
 AREA_COUNT = 240
 HOLE_COUNT, NOTE_COUNT = 130, 20
@@ -20,14 +20,15 @@ HOLE_COUNT, NOTE_COUNT = 130, 20
 KINDS = {"thaw_hole": (8, True), "note": (4, True), "recording": (0.01, True), "terrain_scan": (1, False)}
 KINDS |= dict.fromkeys(("terrain_tile", "elevation_raster", "orthophoto", "photo"), (0.25, False))
 ROLES = {"north": "station", "south": "station", "relay": "satellite"} | {f"robot-{it}": "robot" for it in range(97)}
+BLIND_ROBOTS, SUPPLIED_ROBOT = [f"robot-{index}" for index in range(10, 14)], "robot-20"
 # The link of robot-1 carries headers, but no large payload.
 CONTACTS = """start_s,end_s,node_a,node_b,rate_ab_bps,rate_ba_bps,duplex,delay_ms,loss
 0,7200,north,south,100000000,100000000,full,1,0
 0,7200,relay,north,100000000,100000000,full,1,0
 0,7200,robot-0,relay,100000000,100000000,full,1,0
 0,7200,robot-1,relay,100000,100000,full,1,0
-108000,108600,robot-2,relay,100000,100000,full,1,0
-"""
+{}108000,108600,robot-2,relay,100000,100000,full,1,0
+""".format("".join(f"0,7200,{name},relay,10000000,10000000,full,1,0\n" for name in [*BLIND_ROBOTS, SUPPLIED_ROBOT]))
 
 
 def get_bounds(index: int) -> tuple[float, float, float, float]:
@@ -88,6 +89,13 @@ def station(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Endpoint]:
         north = nodes["north"].create_client()
         wait_until(lambda: north.get_status().observation_count == 2 + HOLE_COUNT + NOTE_COUNT)
         wait_until(lambda: (answer := north.query_area("valley-40")).pending and answer.check_limits(max_age_s=3600))
+        # Without a position or an intent, a robot is sent nothing.
+        for name in BLIND_ROBOTS:
+            nodes[name].create_client().query_area("valley-30")
+        client = nodes[SUPPLIED_ROBOT].create_client()
+        client.put_intent("next", area="valley-10", expected_at=START)
+        wait_until(lambda: client.get_status().observation_count == 1)
+        client.query_area("valley-10")
         yield nodes["north"]
 
 
@@ -177,3 +185,79 @@ def test_a_reload_keeps_the_query(page: Page, text: str, title: str) -> None:
     page.reload()
     expect(page.locator("#map-areas [data-share]")).to_have_count(AREA_COUNT)
     expect(page.locator("#query-hint")).to_be_visible()
+
+
+def test_the_table_of_entries_shows_the_poorly_supplied_first_and_says_why(page: Page, station: Endpoint) -> None:
+    page.get_by_role("button", name="Entries").click()
+    expect(page.locator("#entry-summary")).to_contain_text("4 poorly supplied (4 no notice). 4 blind")
+    expect(page.locator("#figures")).to_contain_text("Entry recall, last 24 h20.0%")
+    rows = page.locator("#entries tbody tr")
+    expect(rows.last).to_contain_text(re.compile(f"^{SUPPLIED_ROBOT}valley-10 07-01 00:0.100.0% so far"))
+    # The hazards of the last hour do not count.
+    hazards = re.compile(r"^0 of 9\d, blind$")
+    expected_cells = ["robot-10", re.compile("^valley-30"), "0.0% so far", "unknown", hazards, "no claim"]
+    expect(rows.first.locator("td")).to_have_text([*expected_cells, "It had declared no intent."])
+    expect(rows.nth(2)).to_be_in_viewport(ratio=1)
+    page.get_by_label("Poorly supplied").check()
+    expect(rows).to_have_count(len(BLIND_ROBOTS))
+    page.get_by_label("Filter entries").fill("T-12")
+    rows.get_by_role("button", name="valley-30").click()
+    expect(page.locator("#answer h2")).to_have_text("valley-30")
+
+    output = station.run_command(CAIRN, "entries", "--poorly-supplied", "--since", "1h", "--area", "valley-30").stdout
+    assert re.search(r"poorly supplied +4 no_notice\n", output)
+    assert len(re.findall(r"valley-30 +0.00 .* no_notice, BLIND +provisional without", output)) == len(BLIND_ROBOTS)
+    [entry] = station.create_client().list_entries(robot=SUPPLIED_ROBOT, poorly_supplied=False).entries
+    assert (entry.area, entry.recall, entry.cause) == ("valley-10", 1, None)
+    assert station.create_client().list_entries(until=START).summary.entry_count == 0
+
+
+def test_the_worst_of_thousands_of_entries_are_shown_and_names_stay_text(page: Page) -> None:
+    def add_entries(body: dict[str, Any]) -> None:
+        """A day of the whole fleet, with one poorly supplied entry of each cause among the oldest."""
+        causes = ["missed_passes", "captured_after_pass", "no_notice", "not_delivered", "not_known"]
+        shared = {"state": "final", "awaited_robots": [], "awaited_robot_count": 0, "blind": False, "old_claim": False}
+        shared |= {"notice_s": 600, "contact_age_s": 7200, "missed_pass_count": 2, "claim_age_s": 1800}
+        shared |= {"position": {"lat": 68, "lon": -150}, "hazard_count": 40, "listed_hazard_count": 39}
+        body["entries"] = [
+            shared
+            | {"robot": f"robot-{index % 97}", "area": f"valley-{index % AREA_COUNT}" if index else MARKUP}
+            | {"entered_at": (START + timedelta(seconds=index)).isoformat(), "estimated_recall": 0.9}
+            | (
+                {"recall": index / 10, "cause": causes[index]}
+                if index < len(causes)
+                else {"recall": 0.9, "cause": None}
+            )
+            for index in reversed(range(3000))
+        ]
+        body["summary"]["entry_count"] = 3000
+
+    edit_responses(page, "entries?*", add_entries)
+    page.get_by_role("button", name="Entries").click()
+    expect(page.locator("#entry-count")).to_have_text("first 200 of 3,000")
+    expect(page.locator("#entries tbody tr:nth-child(-n + 6) td:last-child")).to_have_text(
+        [
+            "It missed 2 passes, and had no link for 2.0 h.",
+            "Most was captured in the 2.0 h since its last pass.",
+            "Its intent was 10 min old, and its last pass 2.0 h.",
+            "It knew of most, but its passes did not bring the payloads.",
+            "It had not heard of most: that was not uploaded yet, or on no satellite.",
+            "",
+        ]
+    )
+    expect(page.locator("#entries tbody tr").first).to_contain_text(MARKUP)
+
+
+def test_the_table_of_passes_has_planned_and_real_bytes(page: Page, station: Endpoint) -> None:
+    page.get_by_role("button", name="Passes").click()
+    expect(page.locator("#passes tbody tr")).to_have_count(97)
+    expected_cells = [SUPPLIED_ROBOT, re.compile("ago"), "0", "0 of 1", "0 B of 9 GB planned", "1 B of 9 GB planned"]
+    expect(page.locator(f"#passes tr[data-key={SUPPLIED_ROBOT}] td")).to_have_text(expected_cells)
+    expect(page.locator("#passes tr[data-key=robot-3]")).to_contain_text("no report")
+    page.locator("#passes").get_by_role("button", name="Downloaded").click(click_count=2)
+    expect(page.locator("#passes tbody tr").first).to_contain_text(SUPPLIED_ROBOT)
+    assert re.search(
+        r"\nrelay .* 1 B of 9.00 GB", station.run_command(CAIRN, "passes", "--robot", SUPPLIED_ROBOT).stdout
+    )
+    [robot] = station.create_client().list_passes(robot=SUPPLIED_ROBOT)
+    assert [(it.peer, it.downloaded_bytes, it.missed) for it in robot.passes] == [("relay", 1, False)]

@@ -212,7 +212,16 @@ def test_errors_name_their_cause(robot: Client, station: Endpoint) -> None:
 
 def test_models_have_the_members_of_the_openapi_schemas(station: Endpoint) -> None:
     schemas = httpx.get(f"{station.url}/openapi.json", headers=station.get_headers()).json()["components"]["schemas"]
-    for model in (models.Answer, models.Explanation, models.Health, models.Intent, models.Page, models.Status):
+    entry_models = (models.AreaEntry, models.EntryList, models.EntrySummary)
+    for model in (
+        models.Answer,
+        models.Explanation,
+        models.Health,
+        models.Intent,
+        models.Page,
+        models.Status,
+        *entry_models,
+    ):
         assert set(model.model_fields) == set(schemas[model.__name__]["properties"]) - {"type"}, model
 
 

@@ -211,6 +211,16 @@ impl Client {
         self.get_json(&["fleet"]).await
     }
 
+    /// Returns the robots' entries with their recall. Only a station has them.
+    pub async fn list_entries(&self, parameters: &EntryParameters) -> Result<EntryList, Error> {
+        self.fetch_json(self.build_request(Method::GET, &["entries"]).query(parameters)).await
+    }
+
+    /// Returns the planned and real bytes of the robots' passes. Only a station has them.
+    pub async fn list_passes(&self, parameters: &PassParameters) -> Result<PassList, Error> {
+        self.fetch_json(self.build_request(Method::GET, &["passes"]).query(parameters)).await
+    }
+
     /// Returns the signed operator records that the node applies. Needs the `admin` scope.
     pub async fn list_records(&self) -> Result<OperatorRecords, Error> {
         self.get_json(&["admin", "records"]).await

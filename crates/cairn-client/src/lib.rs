@@ -9,6 +9,7 @@ mod time;
 mod transport;
 mod types {
     pub mod budget;
+    pub mod entries;
     pub mod intent;
     pub mod missing;
     pub mod observation;
@@ -23,6 +24,7 @@ pub use jiff::Timestamp;
 pub use limits::{AnswerLimits, Shortfall, ShortfallReason, Shortfalls};
 pub use time::parse_end_time;
 pub use types::budget::*;
+pub use types::entries::*;
 pub use types::intent::*;
 pub use types::missing::*;
 pub use types::observation::*;

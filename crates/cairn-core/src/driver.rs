@@ -12,6 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::field_report::EntryReport;
 use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::grid::{Position, Region};
 use cairn_model::header_message::{AliasWord, HeaderMessage};
@@ -251,6 +252,11 @@ pub enum Event {
     /// A query listed these items; eviction spares them briefly.
     Pinned {
         aliases: AliasSet,
+    },
+    /// A robot has entered `region`. The node adds its notice and its last contact to `entry`, and reports it to the stations.
+    GroundEntered {
+        entry: Box<EntryReport>,
+        region: Arc<Region>,
     },
     FleetChanged {
         fleet: Arc<Fleet>,

@@ -225,7 +225,8 @@ impl<'a> Announcement<'a> {
         self.add_records(records.iter_subjects(RecordKind::LEASE, get_robot_subjects(robot)));
         self.add_records(records.find_activity_record(robot));
         // A record from a clock that ran ahead hides its successors until the robot receives it and republishes above it.
-        let own = [RecordKind::DEMAND, RecordKind::HEALTH].map(|kind| records.get_singleton(kind, robot));
+        let own = [RecordKind::DEMAND, RecordKind::HEALTH, RecordKind::FIELD_REPORT]
+            .map(|kind| records.get_singleton(kind, robot));
         let own = own.into_iter().flatten().map(|received| &received.record);
         self.add_records(own.filter(|record| spec::is_postdated(context, record)));
         let receipts = records.iter_subjects(RecordKind::RECEIPT, get_robot_subjects(robot));

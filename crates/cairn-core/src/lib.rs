@@ -31,6 +31,7 @@ mod delivery;
 mod dispatch;
 mod durability;
 mod entropy;
+mod field_log;
 mod forwarding;
 mod gossip;
 mod headers;

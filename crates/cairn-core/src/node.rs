@@ -7,6 +7,7 @@ use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::completeness::{ClaimBounds, HeaderExtent};
 use cairn_model::fix::Fix;
 use cairn_model::fleet::{Fleet, NodeId, Role};
+use cairn_model::grid::Region;
 use cairn_model::item::Item;
 use cairn_model::prefetch::prefetch_value;
 use cairn_model::record::{Record, RecordKind};
@@ -16,7 +17,7 @@ use prost::Message as _;
 use crate::beam::{BeamBacklog, BeamTransfer};
 use crate::config::NodeConfig;
 use crate::context::Context;
-use crate::dispatch::{beam, clock, fleet, headers, links, offers, storage, supersession, views};
+use crate::dispatch::{beam, clock, field_reports, fleet, headers, links, offers, storage, supersession, views};
 use crate::driver::{Action, BudgetStatus, Event, Intent, JobRunner, RequestError, RequestId, Transfer};
 use crate::durability::archive::{Archive, RestoredArchive};
 use crate::gossip::send_records;
@@ -162,6 +163,7 @@ impl Node {
             Event::HeadersWritten { id, result } => headers::finish_write(services, role, id, result),
             Event::HeadersSent { peer } => headers::resume_link(services, peer),
             Event::Pinned { aliases } => services.eviction.pin_payloads(aliases, now),
+            Event::GroundEntered { entry, region } => field_reports::record_entry(services, role, *entry, &region),
             Event::FleetChanged { fleet } => self.change_fleet(fleet),
             Event::PlanChanged { plan } => {
                 services.context.config.plan = plan;
@@ -348,6 +350,16 @@ impl Node {
         views::list_received_health(&self.services)
     }
 
+    /// Returns each robot's newest [`RecordKind::FIELD_REPORT`].
+    pub fn list_field_reports(&self) -> Vec<Record> {
+        self.services.records.iter_kind(RecordKind::FIELD_REPORT).cloned().collect()
+    }
+
+    /// Returns whether an intent of this node has some cell of `region`.
+    pub fn has_declared(&self, region: &Region) -> bool {
+        field_reports::find_declaration_time(&self.services, &*self.role, region).is_some()
+    }
+
     /// Takes `&mut self` only to cache the decoded receipts.
     pub fn compute_archive_progress(&mut self) -> ArchiveProgress {
         let item_count = self.build_health().item_count;
@@ -395,6 +407,7 @@ impl Node {
         if services.context.role == Role::Robot {
             self.release_tracker.update_count(now, services.counters.released_count);
         }
+        field_reports::update_report(services);
         if !services.links.is_empty() {
             self.publish_health();
         }

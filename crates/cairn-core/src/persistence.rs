@@ -54,6 +54,8 @@ pub enum EntryKey {
     RelayOffers,
     /// When a station received the node's health record, if that was dated in the future.
     HealthArrival(NodeId),
+    /// A robot's recent entries and passes.
+    FieldLog,
 }
 
 impl EntryKey {
@@ -82,6 +84,7 @@ impl EntryKey {
             Self::StationLosses => STATION_LOSSES_KEY.to_vec(),
             Self::Conflicts => b"C".to_vec(),
             Self::RelayOffers => b"O".to_vec(),
+            Self::FieldLog => b"F".to_vec(),
             Self::HealthArrival(node) => [&b"h"[..], &node.0.to_be_bytes()].concat(),
         }
         .into()
@@ -113,6 +116,7 @@ impl EntryKey {
             b'C' => Self::Conflicts,
             b'h' => Self::HealthArrival(NodeId(bytes.try_get_u16().ok()?)),
             b'O' => Self::RelayOffers,
+            b'F' => Self::FieldLog,
             _ => return None,
         })
     }

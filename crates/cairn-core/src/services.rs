@@ -16,6 +16,7 @@
 //! | `robot_relay` | Which copies robots relay between stations. `relay_order` has the order, which all roles share. |
 //! | `persistence` | What differs from the disk. Each owner encodes its own entries. |
 //! | `location` | The node's position and track |
+//! | `field_log` | A robot's recent entries and passes, for its reports to the stations |
 //!
 //! | Role | Owns |
 //! | --- | --- |
@@ -44,6 +45,7 @@ use crate::driver::{Action, RequestError, RequestId};
 use crate::durability::archive::ArchiveView;
 use crate::durability::ledger::ReceiptLedger;
 use crate::entropy::Entropy;
+use crate::field_log::FieldLog;
 use crate::gossip::forward_record;
 use crate::headers::{HeaderExchange, HeaderSettings, PayloadSource};
 use crate::inventory::Inventory;
@@ -79,6 +81,7 @@ pub struct Services {
     pub headers: HeaderExchange,
     pub robot_relay: RobotRelay,
     pub location: Location,
+    pub field_log: FieldLog,
     pub persistence: Persistence,
     pub counters: Counters,
     /// The actions that the driver has not yet polled, apart from the links' own.
@@ -127,6 +130,7 @@ impl Services {
             headers,
             robot_relay: RobotRelay::default(),
             location: Location::default(),
+            field_log: FieldLog::default(),
             persistence: Persistence::default(),
             counters: Counters::default(),
             actions: Vec::new(),

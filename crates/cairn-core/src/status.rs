@@ -226,6 +226,11 @@ pub struct ClockComparison {
 }
 
 impl ClockComparison {
+    /// Returns `clock_time` less the clock's error, if that is known.
+    pub fn correct_time(comparison: Option<Self>, clock_time: Timestamp) -> Timestamp {
+        clock_time.saturating_sub(comparison.and_then(Self::get_error_ms).unwrap_or(0))
+    }
+
     /// Returns `difference_ms`, or `None` if the node disagrees with its only peer, so that either may be wrong.
     pub fn get_error_ms(self) -> Option<i64> {
         (self.difference_ms == 0 || self.peer_count > 1).then_some(self.difference_ms)

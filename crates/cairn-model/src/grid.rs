@@ -251,6 +251,10 @@ impl Region {
         }
     }
 
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.tiles.iter().any(|(tile, mask)| other.tiles.get(tile).is_some_and(|other| !(*mask & *other).is_empty()))
+    }
+
     pub fn contains(&self, cell: Cell) -> bool {
         let (tile, offset) = cell.split();
         self.tiles.get(&tile).is_some_and(|mask| mask.contains(offset))

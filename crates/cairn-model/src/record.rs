@@ -69,6 +69,8 @@ impl RecordKind {
     /// A station's intents, as a [`crate::record_body::PayloadRequest`].
     pub const UPLOAD_REQUEST: Self = Self(75);
     pub const HEALTH: Self = Self(80);
+    /// A robot's [`crate::field_report::FieldReport`].
+    pub const FIELD_REPORT: Self = Self(85);
 }
 
 /// The nodes that apply an operator record. Stations and satellites relay all of them.

@@ -1,13 +1,15 @@
 // Signs in, polls the node, and connects the map, the tables and the query panel.
 
-/** @import { FleetNode, Query } from "./types.d.ts" */
+/** @import { EntrySummary, FleetNode, Point, Query } from "./types.d.ts" */
 import { AnswerPanel, readOpenQuery } from "./answer.js";
 import { fetchJson, hasToken } from "./api.js";
 import { AreaTable } from "./areas.js";
 import { createElement, findElement, findInput } from "./dom.js";
+import { EntryTable } from "./entries.js";
 import { refreshIntents } from "./intents.js";
 import { FleetMap } from "./map.js";
 import { NodeTable } from "./nodes.js";
+import { PassTable } from "./passes.js";
 import { AgeLabel, pollNode } from "./poll.js";
 import { startSession } from "./session.js";
 import { drawSummary } from "./summary.js";
@@ -24,11 +26,16 @@ const map = new FleetMap(queryArea, (id) => panel.selectObservation(id));
 const panel = new AnswerPanel(map);
 const table = new NodeTable((name) => map.selectRobot(name));
 const areaTable = new AreaTable(zoomToArea, (surveys) => map.drawSurveys(surveys));
+const entryTable = new EntryTable((name) => map.selectRobot(name), showGround);
+const passTable = new PassTable();
+const reportAges = [new AgeLabel("#entry-age"), new AgeLabel("#pass-age")];
 const areaAge = new AgeLabel("#area-age");
 const fleetAge = new AgeLabel("#fleet-age");
 const areaInput = findInput("#area-name");
 /** @type {FleetNode[] | undefined} */
 let fleetNodes;
+/** @type {EntrySummary | undefined} */
+let entrySummary;
 /** @type {string[]} */
 let areaNames = [];
 /** @type {number | undefined} */
@@ -67,6 +74,13 @@ function queryView() {
   openQuery({ geometry: map.getViewPolygon() });
 }
 
+/** @param {string | Point} ground An area's name, or a position. */
+function showGround(ground) {
+  if (typeof ground === "string") return zoomToArea(ground);
+  map.zoomToPosition(ground);
+  queryView();
+}
+
 /** @param {string} text An area's name in any letter case, a part of a name, or "latitude, longitude". */
 function searchMap(text) {
   const exactName = areaNames.find((name) => name === text);
@@ -74,8 +88,7 @@ function searchMap(text) {
   const name = exactName ?? matches.find((name) => matches.length === 1 || name.length === text.length);
   const [lat, lon] = /^(-?[\d.]+)[,\s]+(-?[\d.]+)$/.exec(text)?.slice(1).map(Number) ?? [NaN, NaN];
   if (!name && Math.abs(lat) <= 90 && Math.abs(lon) <= 180) {
-    map.zoomToPosition([lon, lat]);
-    queryView();
+    showGround([lon, lat]);
   } else if (!name && matches.length > 1) {
     panel.offerAreas(text, matches, searchMap);
   } else {
@@ -85,7 +98,7 @@ function searchMap(text) {
 
 async function refreshStatus() {
   const status = await fetchJson("status");
-  if (fleetNodes) drawSummary(status, fleetNodes);
+  if (fleetNodes) drawSummary(status, fleetNodes, entrySummary);
 }
 
 /**
@@ -111,7 +124,8 @@ async function refreshFleet() {
   const isFirstRefresh = !fleetNodes;
   fleetNodes = nodes;
   findElement("main").hidden = !hasToken();
-  drawSummary(status, nodes);
+  findElement("main").dataset.role = status.role;
+  drawSummary(status, nodes, entrySummary);
   table.drawNodes(nodes, schedule, status);
   fleetAge.setRequestTime(requestedAtMs);
   if (status.manifest_number !== drawnManifestNumber && (await refreshAreas(nodes))) {
@@ -137,6 +151,16 @@ async function refreshSurveys() {
   areaAge.setRequestTime(requestedAtMs);
 }
 
+async function refreshReports() {
+  if (findElement("main").dataset.role !== "station") return;
+  const requestedAtMs = Date.now();
+  const [list, { robots }] = await Promise.all([fetchJson("entries?limit=10000"), fetchJson("passes")]);
+  entrySummary = list.summary;
+  entryTable.drawEntries(list);
+  passTable.drawPasses(robots, list.answered_at);
+  for (const label of reportAges) label.setRequestTime(requestedAtMs);
+}
+
 /** @param {Element} selectedTab */
 function showTable(selectedTab) {
   for (const tab of findElement("#table-tabs").children) {
@@ -155,5 +179,6 @@ findElement("#query-view").onclick = queryView;
 startSession();
 pollNode("its status", refreshStatus, STATUS_TIMING);
 pollNode("the fleet", refreshFleet, DATA_TIMING);
+pollNode("the entries", refreshReports, DATA_TIMING);
 const resetSurveyDelay = pollNode("the areas' coverage", refreshSurveys, SURVEY_TIMING);
 const resetAnswerDelay = pollNode("the answer", () => panel.refreshAnswer(), DATA_TIMING);

@@ -1,7 +1,8 @@
 // The header, the warnings and the key figures.
 
-/** @import { FleetNode, Status } from "./types.d.ts" */
+/** @import { EntrySummary, FleetNode, Status } from "./types.d.ts" */
 import { createElement, findElement } from "./dom.js";
+import { describeRecall } from "./entries.js";
 import { computeAgeS, formatAge, formatBytes, formatCount, formatDateTime, formatDuration } from "./format.js";
 import {
   hasExpiredPlan,
@@ -18,12 +19,14 @@ const MAX_LISTED_NAME_COUNT = 5;
 /**
  * @param {Status} status
  * @param {FleetNode[]} nodes
+ * @param {EntrySummary} [entries] Only a station has them.
  */
-export function drawSummary(status, nodes) {
+export function drawSummary(status, nodes, entries) {
   const members = nodes.filter((node) => !node.revoked);
   const figures = {
     "Observations held here": formatCount(status.observation_count),
     ...(status.role === "station" ? listFleetFigures(status, members) : listOwnFigures(status)),
+    ...(status.role === "station" && { "Entry recall, last 24 h": entries ? describeRecall(entries) : "loading…" }),
     ...(status.catching_up && { "Catching up": describeCatchUp(status) }),
     "Open links": formatCount(status.open_links.length),
     "Contact plan": describePlan(status),

@@ -158,6 +158,56 @@ export interface IntentProgress {
   passes: { start_at: string; expected_gain: number | null }[];
 }
 
+export type SupplyCause = "missed_passes" | "captured_after_pass" | "no_notice" | "not_delivered" | "not_known";
+
+export interface AreaEntry {
+  robot: string;
+  area: string | null;
+  position: { lat: number; lon: number } | null;
+  entered_at: string;
+  state: "pending" | "provisional" | "final" | "incomparable";
+  awaited_robot_count: number;
+  awaited_robots: string[];
+  recall: number | null;
+  estimated_recall: number | null;
+  hazard_count: number | null;
+  listed_hazard_count: number;
+  blind: boolean;
+  claim_age_s: number | null;
+  old_claim: boolean;
+  notice_s: number | null;
+  contact_age_s: number | null;
+  missed_pass_count: number;
+  cause: SupplyCause | null;
+}
+
+export interface EntrySummary {
+  entry_count: number;
+  entry_recall: number | null;
+  final_count: number;
+  blind_count: number;
+  old_claim_count: number;
+  causes: Partial<Record<SupplyCause, number>>;
+}
+
+export interface EntryList {
+  answered_at: string;
+  summary: EntrySummary;
+  entries: AreaEntry[];
+}
+
+export interface RobotPasses {
+  robot: string;
+  reported_at: string | null;
+  pass_count: number;
+  missed_count: number;
+  unreported_count: number;
+  planned_up_bytes: number;
+  planned_down_bytes: number;
+  uploaded_bytes: number;
+  downloaded_bytes: number;
+}
+
 /** By path below `/v1`. */
 export interface Responses {
   status: Status;
@@ -166,5 +216,7 @@ export interface Responses {
   schedule: Schedule;
   coverage: Coverage;
   [path: `coverage/areas?offset=${number}`]: AreaCoveragePage;
+  [path: `entries?limit=${number}`]: EntryList;
+  passes: { robots: RobotPasses[] };
   intents: { intents: { name: string; expected_at: string }[] };
 }

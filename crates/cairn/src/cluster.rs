@@ -170,6 +170,9 @@ async fn run_scenario(arguments: RunArguments) -> Result<()> {
             never = show_progress(&cluster) => never,
         };
         outcome.run.write(cluster.get_scenario(), &outcome.report, &arguments.output_directory)?;
+        let path = arguments.output_directory.join("entries.json");
+        std::fs::write(&path, serde_json::to_vec(&outcome.station_entries)?)
+            .with_context(|| format!("cannot write {}", path.display()))?;
         Ok(outcome)
     });
     print_outcome(&outcome.await?.context("interrupted; no run directory was written")?, &arguments.output)

@@ -78,6 +78,10 @@ enum Command {
     Intent(requests::intent::Arguments),
     /// Show a node's backlog, storage and passes
     Status(requests::status::Arguments),
+    /// Show a station's figures for the robots' entries: their recall, and why some were poorly supplied
+    Entries(requests::entries::EntryArguments),
+    /// Show a station's figures for the robots' passes: planned and real bytes, and missed passes
+    Passes(requests::entries::PassArguments),
     /// Show where an observation is known to be, and how a node scores it
     Explain(requests::explain::Arguments),
     /// Write a node's observations as CSV, GeoJSONSeq or GeoParquet, optionally with payloads
@@ -114,6 +118,8 @@ fn main() -> ExitCode {
         Command::Query(arguments) => requests::query::run_command(arguments),
         Command::Intent(arguments) => requests::intent::run_command(arguments),
         Command::Status(arguments) => requests::status::run_command(arguments),
+        Command::Entries(arguments) => requests::entries::list_entries(arguments),
+        Command::Passes(arguments) => requests::entries::list_passes(arguments),
         Command::Export(arguments) => requests::export::run_command(arguments),
         Command::Import(arguments) => requests::import::run_command(arguments),
         Command::Archive(arguments) => requests::archive::run_command(arguments),

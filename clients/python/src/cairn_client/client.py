@@ -343,6 +343,28 @@ class Client:
     def get_fleet(self, *, timeout_s: float | None = None) -> models.Fleet:
         return self._fetch_model(models.Fleet, "GET", "fleet", timeout_s=timeout_s)
 
+    def list_entries(
+        self,
+        *,
+        since: datetime | None = None,
+        until: datetime | None = None,
+        robot: str | None = None,
+        area: str | None = None,
+        poorly_supplied: bool | None = None,
+        limit: int | None = None,
+        timeout_s: float | None = None,
+    ) -> models.EntryList:
+        """Return a station's figures for the robots' entries, newest first. `since` defaults to 24 hours earlier."""
+        filters = _encode_fields(
+            since=since, until=until, robot=robot, area=area, poorly_supplied=poorly_supplied, limit=limit
+        )
+        return self._fetch_model(models.EntryList, "GET", "entries", params=filters, timeout_s=timeout_s)
+
+    def list_passes(self, *, robot: str | None = None, timeout_s: float | None = None) -> list[models.RobotPasses]:
+        """Return a station's totals of each robot's passes. With `robot`, the one result lists each pass too."""
+        filters = _encode_fields(robot=robot)
+        return self._fetch_model(models.PassList, "GET", "passes", params=filters, timeout_s=timeout_s).robots
+
     def _fetch_model(self, model: type[ModelT], method: str, *segments: str, **options: Any) -> ModelT:
         return _parse_response(model, self._send_request(method, *segments, **options))
 

@@ -467,3 +467,80 @@ class Fleet(BaseModel):
     cell_resolution: int
     kinds: list[Kind]
     nodes: list[FleetNode]
+
+
+EntryState = Literal["pending", "provisional", "final", "incomparable"]
+SupplyCause = Literal["missed_passes", "captured_after_pass", "no_notice", "not_delivered", "not_known"]
+
+
+class AreaEntry(BaseModel):
+    """A robot's query of ground that it was about to enter. `/openapi.json` describes each member."""
+
+    robot: str
+    area: str | None
+    position: Position | None
+    entered_at: datetime
+    state: EntryState
+    awaited_robot_count: int
+    awaited_robots: list[str]
+    recall: float | None
+    """None if other robots had added no value, or if the entry is not evaluated."""
+    estimated_recall: float | None
+    hazard_count: int | None
+    listed_hazard_count: int
+    blind: bool
+    claim_age_s: int | None
+    old_claim: bool
+    notice_s: int | None
+    contact_age_s: int | None
+    missed_pass_count: int
+    cause: SupplyCause | None
+    """Present if the entry was poorly supplied."""
+
+
+class EntrySummary(BaseModel):
+    entry_count: int
+    entry_recall: float | None
+    tail_recall: float | None
+    final_count: int
+    blind_count: int
+    old_claim_count: int
+    causes: dict[str, int]
+
+
+class EntryList(BaseModel):
+    answered_at: datetime
+    since: datetime
+    summary: EntrySummary
+    entries: list[AreaEntry]
+    truncated: bool
+
+
+class PassBytes(BaseModel):
+    """The wire bytes at the published rates, and the payload bytes that arrived."""
+
+    planned_up_bytes: int
+    planned_down_bytes: int
+    uploaded_bytes: int
+    downloaded_bytes: int
+
+
+class ReportedPass(Pass, PassBytes):
+    planned: bool
+    missed: bool
+
+
+class RobotPasses(PassBytes):
+    """The passes in a robot's last report, which covers up to 24 hours."""
+
+    robot: str
+    reported_at: datetime | None
+    pass_count: int
+    missed_count: int
+    unreported_count: int
+    """The planned passes since its last report whose satellite or station has reported since."""
+    passes: list[ReportedPass] = []
+
+
+class PassList(BaseModel):
+    robots: list[RobotPasses]

@@ -8,6 +8,7 @@ use cairn_model::record::{Record, RecordKind};
 use cairn_model::transfer::{Deadline, TransferClass};
 
 use super::clock;
+use super::field_reports;
 use super::headers;
 use super::offers::answer_offers;
 use crate::contacts::list_served_robots;
@@ -25,6 +26,7 @@ pub fn open_link(services: &mut Services, role: &mut dyn RoleHandler, peer: Node
     gossip::send_records(&mut services.links[peer], &services.superseded_pages);
     headers::open_link(services, peer);
     role.handle_link_event(services, peer, LinkEvent::Opened);
+    field_reports::update_report(services);
     if !services.links[peer].is_backbone() {
         announce_records(services, role, peer);
     }
@@ -33,6 +35,7 @@ pub fn open_link(services: &mut Services, role: &mut dyn RoleHandler, peer: Node
 /// Does nothing if no link to `peer` is open.
 pub fn close_link(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeId) {
     let Some(link) = services.links.remove(peer) else { return };
+    field_reports::close_link(services, peer);
     services.inventory.cancel_reservations(|_, reservation| reservation.sender == Some(peer));
     services.deliveries.remove_robot(peer);
     services.named_payloads.remove_link(peer);
@@ -272,6 +275,9 @@ fn route_message(
             for entry in acknowledged.entries {
                 entry.validate()?;
                 services.links[peer].record_acknowledgement(entry.alias());
+                if let Some(pass) = field_reports::record_link(services, peer) {
+                    pass.uploaded_bytes += entry.range().len() as u64;
+                }
                 let event = LinkEvent::RangeConfirmed { alias: entry.alias(), range: entry.range(), was_held: false };
                 role.handle_link_event(services, peer, event);
             }

@@ -3,6 +3,7 @@
 
 pub mod beam;
 pub mod clock;
+pub mod field_reports;
 pub mod fleet;
 pub mod headers;
 pub mod links;

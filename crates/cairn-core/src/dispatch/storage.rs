@@ -9,9 +9,11 @@ use cairn_model::record::Record;
 use cairn_model::storage::{LostPayload, StorageClass, Transaction, get_allocated_bytes};
 use cairn_model::transfer::TransferClass;
 
+use super::field_reports;
 use super::headers;
 use super::offers::resume_offers;
 use crate::driver::{Action, RequestError};
+use crate::field_log::FieldLog;
 use crate::inventory::{CorruptPayload, Inventory, StoredRange};
 use crate::location::Location;
 use crate::persistence::EntryKey;
@@ -22,6 +24,9 @@ use crate::services::Services;
 
 pub fn handle_stored(services: &mut Services, role: &mut dyn RoleHandler, stored: &StoredRange) {
     let StoredRange { item, range, is_complete, class, sender } = stored;
+    if let Some(pass) = sender.and_then(|sender| field_reports::record_link(services, sender)) {
+        pass.downloaded_bytes += range.len() as u64;
+    }
     let Services { context, inventory, links, .. } = services;
     if inventory.is_deleting(item.alias) {
         // The write raced with an eviction. It goes unacknowledged, and a second deletion settles the outcome.
@@ -162,6 +167,7 @@ fn encode_entry(services: &Services, role: &dyn RoleHandler, key: &EntryKey) -> 
         EntryKey::Conflicts => services.records.encode_conflicts(),
         EntryKey::HealthArrival(node) => services.records.encode_health_arrival(*node),
         EntryKey::RelayOffers => Some(services.robot_relay.offers.encode_entry().into()),
+        EntryKey::FieldLog => Some(services.field_log.encode_entry().into()),
         EntryKey::Position => services.location.encode_entry().map(Bytes::from),
         _ => role.encode_entry(services, key).map(Bytes::from),
     }
@@ -191,6 +197,7 @@ pub fn restore_entries(services: &mut Services, entries: Vec<(Bytes, Bytes)>) ->
                 RecordTable::decode_conflicts(value).for_each(|record| services.insert_record(&record, None))
             }
             Some(EntryKey::HealthArrival(node)) => arrivals.push((node, value)),
+            Some(EntryKey::FieldLog) => services.field_log = FieldLog::decode_entry(&value),
             Some(EntryKey::Position) => position = Location::decode_entry(&value),
             Some(EntryKey::RelayOffers) => services.robot_relay.offers = RelayOffers::decode_entry(&value),
             Some(key) => role_entries.push((key, value)),

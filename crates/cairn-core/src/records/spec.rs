@@ -14,6 +14,7 @@
 //! | Activity | Station to robot | The visits and value of nearby areas, the fleet's prediction model, and the price of the station's uplink |
 //! | Operator | Operator to the nodes concerned | Parts of the manifest and the plan |
 //! | Health | Every node to stations | Backlog, storage and position |
+//! | Field report | Robot to stations | Its recent entries and passes |
 //!
 //! A version is the author's time in milliseconds, or the previous version plus one if that is higher. Receipts,
 //! incarnations and archive summaries append 16 random bits. A node that receives its own record in a higher version
@@ -144,6 +145,13 @@ impl RecordSpec {
             RecordKind::ACTIVITY => Self { authors: STATIONS, lifetime: Lifetime::LimitedOnSatellites, ..base },
             RecordKind::HEALTH => Self {
                 storage: Storage::DeferredOn(Role::Station),
+                robot_relevance: RobotRelevance::IfPostdated,
+                ..base
+            },
+            RecordKind::FIELD_REPORT => Self {
+                authors: Authors::Roles(&[Role::Robot]),
+                storage: Storage::DeferredOn(Role::Station),
+                lifetime: Lifetime::LimitedOnSatellites,
                 robot_relevance: RobotRelevance::IfPostdated,
                 ..base
             },

@@ -66,6 +66,7 @@ use crate::planner::bookings::Bookings;
 use crate::planner::flood::FloodOrder;
 use crate::planner::strategy::{Staging, get_strategy};
 use crate::records::spec::RECENT_CYCLES;
+use crate::records::spec::is_postdated;
 use crate::records::table::get_robot_subjects;
 use crate::relay_order::create_relay_candidate;
 use crate::robot_relay::{RELAY_SUBJECT_BIT, collect_targets};
@@ -758,7 +759,11 @@ impl RoleHandler for Station {
         if is_relaying || iter_coming_contacts(&services.context, satellite, Role::Satellite, cycle_ms).next().is_some()
         {
             // The satellite carries all records, for remote stations or for other satellites.
-            return list_versions(&services.records, |received| !is_holder_report(received.record.key));
+            // A field report would take the uplink from deliveries, so it goes only to an author that must sign above it.
+            return list_versions(&services.records, |received| match received.record.key {
+                key if key.kind == RecordKind::FIELD_REPORT => is_postdated(&services.context, &received.record),
+                key => !is_holder_report(key),
+            });
         }
         let Services { context, records, ledger, links, .. } = services;
         let link = &links[satellite];

@@ -6,6 +6,7 @@ mod custody;
 mod derived_state;
 mod encodings;
 mod eviction;
+mod field_reports;
 #[path = "../../tests/formats/fixtures.rs"]
 mod fixtures;
 pub mod harness;

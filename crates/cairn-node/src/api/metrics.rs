@@ -16,6 +16,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 
 use super::Api;
+use super::entries::register_entries;
 use super::fleet_metrics::{register_archive, register_fleet};
 use super::problem::ApiResult;
 use super::reports::list_fleet_nodes;
@@ -71,6 +72,12 @@ pub async fn get_metrics(api: Api) -> ApiResult<impl IntoResponse> {
         let first_contacts = api.node.reporter.call_driver(Driver::update_first_contacts).await?;
         let concurrent_nodes = api.node.get_status().await?.concurrent_nodes;
         register_fleet(&mut registry, &nodes, &first_contacts, &concurrent_nodes, &snapshot, api.node.now());
+        let context = api.0.clone();
+        let add_entries = move |_: &_| {
+            register_entries(&mut registry, &context);
+            registry
+        };
+        registry = api.node.run_on_store(add_entries).await?;
     }
     registry.register("http_request_duration_seconds", "Time until the response starts", api.request_durations.clone());
     let mut text = String::new();

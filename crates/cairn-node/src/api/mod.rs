@@ -15,6 +15,7 @@ mod cursor;
 mod dashboard;
 mod download;
 mod encoding;
+mod entries;
 mod extract;
 mod feature_json;
 mod features;
@@ -54,6 +55,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::http::{Method, StatusCode, Uri};
 use axum::middleware::{from_fn_with_state, map_request};
+use futures_util::future::BoxFuture;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -79,6 +81,11 @@ struct Context {
     request_durations: metrics::RequestDurations,
     replication_lag: parking_lot::Mutex<fleet_metrics::ReplicationLag>,
     report_ages: parking_lot::Mutex<reports::ReportAges>,
+    /// Only a robot receives them.
+    answered_queries: tokio::sync::mpsc::Sender<entries::AnsweredQuery>,
+    /// Empty except on a station.
+    fleet_log: parking_lot::Mutex<entries::FleetLog>,
+    unreported_passes: arc_swap::ArcSwap<entries::UnreportedPasses>,
 }
 
 type Api = axum::extract::State<Arc<Context>>;
@@ -100,6 +107,8 @@ fn collect_routes() -> OpenApiRouter<Arc<Context>> {
         .routes(routes!(status::get_status))
         .routes(routes!(fleet::get_fleet))
         .routes(routes!(fleet::list_areas))
+        .routes(routes!(entries::list_entries))
+        .routes(routes!(entries::list_passes))
         .routes(routes!(fleet::list_records, fleet::publish_records))
         .routes(routes!(import::import_observation))
         .routes(routes!(packs::confirm_archive))
@@ -120,7 +129,13 @@ fn collect_routes() -> OpenApiRouter<Arc<Context>> {
         .routes(routes!(openapi::get_document))
 }
 
-fn build_router(node: NodeHandle, config: &Config, certificate_expires_at: Option<jiff::Timestamp>) -> Router {
+/// Also returns the task that must run while the router serves.
+fn build_router(
+    node: NodeHandle,
+    config: &Config,
+    certificate_expires_at: Option<jiff::Timestamp>,
+) -> (Router, BoxFuture<'static, ()>) {
+    let (answered_queries, query_receiver) = tokio::sync::mpsc::channel(entries::MAX_QUEUED_QUERY_COUNT);
     let context = Arc::new(Context {
         node,
         max_payload_bytes: config.max_payload_bytes,
@@ -136,8 +151,12 @@ fn build_router(node: NodeHandle, config: &Config, certificate_expires_at: Optio
         request_durations: metrics::create_request_durations(),
         replication_lag: fleet_metrics::ReplicationLag::load(&config.data_directory).into(),
         report_ages: Default::default(),
+        answered_queries,
+        unreported_passes: Default::default(),
+        fleet_log: entries::load_log(&config.data_directory).into(),
     });
-    Router::from(collect_routes())
+    let task = Box::pin(entries::run_task(context.clone(), query_receiver, config.data_directory.clone()));
+    let router = Router::from(collect_routes())
         .fallback(async |uri: Uri| {
             ApiError::new(StatusCode::NOT_FOUND, format!("path {:.200} is not in /openapi.json", uri.path()))
         })
@@ -151,5 +170,6 @@ fn build_router(node: NodeHandle, config: &Config, certificate_expires_at: Optio
         .layer(map_request(body::guard_body))
         .merge(health::build_health_router())
         .with_state(context)
-        .merge(dashboard::build_file_router())
+        .merge(dashboard::build_file_router());
+    (router, task)
 }

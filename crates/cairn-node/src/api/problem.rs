@@ -38,6 +38,12 @@ impl ApiError {
     }
 }
 
+impl Display for ApiError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.detail.fmt(formatter)
+    }
+}
+
 fn truncate_text(text: impl Display, character_count: usize) -> String {
     text.to_string().chars().take(character_count).collect()
 }

@@ -1,6 +1,8 @@
 //! Queries of an area, a polygon or a route. They read the index and a snapshot, and never wait for the state machine.
 
 use axum::Extension;
+use axum::http::HeaderMap;
+use axum::http::header::ORIGIN;
 use axum::response::Response;
 use cairn_client::{Answer, GeoJsonType, QueryRequest};
 use cairn_model::Timestamp;
@@ -13,6 +15,7 @@ use super::concurrency::WorkMeter;
 use super::connections::Connection;
 use super::convert::convert_time;
 use super::coverage::{AnswerCoverage, build_coverage};
+use super::entries::{AnsweredQuery, Ground};
 use super::extract::JsonBody;
 use super::features::stream_features;
 use super::matches::{MAX_FEATURE_COUNT, Matches, find_matches};
@@ -31,10 +34,14 @@ use crate::handle::{NodeHandle, Snapshot};
 pub async fn query_area(
     api: Api,
     Extension(connection): Extension<Connection>,
+    headers: HeaderMap,
     JsonBody(request): JsonBody<QueryRequest>,
 ) -> ApiResult<Response> {
-    let context = api.0.clone();
-    api.limits.run_query(&connection, &api.query_threads, move |meter| compute_answer(&context, &request, meter)).await
+    // A browser, such as one that shows the robot's dashboard, drives no robot.
+    let (context, may_enter) = (api.0.clone(), !headers.contains_key(ORIGIN));
+    api.limits
+        .run_query(&connection, &api.query_threads, move |meter| compute_answer(&context, &request, may_enter, meter))
+        .await
 }
 
 pub struct Evaluation {
@@ -62,7 +69,12 @@ pub fn evaluate_query(
     Ok(Evaluation { matches, coverage, is_catching_up })
 }
 
-fn compute_answer(context: &Context, request: &QueryRequest, meter: &WorkMeter) -> ApiResult<Response> {
+fn compute_answer(
+    context: &Context,
+    request: &QueryRequest,
+    may_enter: bool,
+    meter: &WorkMeter,
+) -> ApiResult<Response> {
     let node = &context.node;
     let (snapshot, now) = (node.get_snapshot(), node.now());
     let fleet = &snapshot.fleet;
@@ -100,5 +112,9 @@ fn compute_answer(context: &Context, request: &QueryRequest, meter: &WorkMeter) 
         features: Vec::new(),
         pending: Vec::new(),
     };
+    if may_enter && let Ok(permit) = context.answered_queries.try_reserve() {
+        let ground = request.area.clone().map_or_else(|| Ground::Cells(area.region().clone()), Ground::Area);
+        permit.send(AnsweredQuery { ground, answered_at: now });
+    }
     Ok(stream_features(&summary, matches, target.into_route()))
 }

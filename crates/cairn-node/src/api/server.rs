@@ -8,6 +8,7 @@ use anyhow::Result;
 use axum::Router;
 use axum::http::{Request, StatusCode};
 use futures_util::TryFutureExt;
+use futures_util::future::BoxFuture;
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -49,6 +50,7 @@ const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Server {
     router: Router,
+    background_task: BoxFuture<'static, ()>,
     tls: Option<TlsAcceptor>,
     table: Arc<ConnectionTable>,
     max_connection_count: usize,
@@ -65,12 +67,11 @@ impl Server {
     pub fn new(node: NodeHandle, config: &Config) -> Result<Self> {
         let temporary_file_bytes = TEMPORARY_FILE_LIMIT_BYTES.max(2 * u64::from(config.max_payload_bytes));
         let certificate = config.api.tls.as_ref().map(ApiCertificate::load).transpose()?;
+        let expires_at = certificate.as_ref().and_then(|certificate| certificate.expires_at);
+        let (router, background_task) = super::build_router(node, config, expires_at);
         Ok(Self {
-            router: super::build_router(
-                node,
-                config,
-                certificate.as_ref().and_then(|certificate| certificate.expires_at),
-            ),
+            router,
+            background_task,
             tls: certificate.map(|certificate| certificate.acceptor),
             table: ConnectionTable::new(MEMORY_LIMIT_BYTES, temporary_file_bytes),
             max_connection_count: compute_max_connection_count(),
@@ -82,6 +83,7 @@ impl Server {
         let (graceful, mut tasks, mut shutdown) = (GracefulShutdown::new(), JoinSet::new(), pin!(shutdown));
         let mut stall_checks = tokio::time::interval(STALL_CHECK_INTERVAL);
         stall_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let background_task = tokio::spawn(self.background_task);
         let mut waiting_stream = None;
         loop {
             if let Some(stream) = waiting_stream.take_if(|_| tasks.len() < self.max_connection_count) {
@@ -115,6 +117,8 @@ impl Server {
         drop(listener);
         let _ = timeout(SHUTDOWN_TIMEOUT, graceful.shutdown()).await;
         tasks.shutdown().await;
+        background_task.abort();
+        let _ = background_task.await;
     }
 }
 

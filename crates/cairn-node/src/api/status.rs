@@ -9,6 +9,7 @@ use cairn_store::{Store, StoreError};
 
 use super::Api;
 use super::convert::{compute_age_s, convert_position, convert_role, convert_time, get_node_name, list_node_names};
+use super::entries::describe_silent_robots;
 use super::header_warnings::list_header_warnings;
 use super::operator_warnings::list_operator_warnings;
 use super::packs::{describe_archive, describe_archive_problem};
@@ -152,6 +153,7 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
             .map(|(_, warning)| warning.into())
             .chain(list_operator_warnings(&snapshot, id, now))
             .chain(header_warnings)
+            .chain(describe_silent_robots(fleet, &api.unreported_passes.load()))
             .chain(api.tokens.get_warning())
             .chain(api.config_warnings.iter().cloned())
             .chain(api.certificate_expires_at.and_then(describe_expiry))

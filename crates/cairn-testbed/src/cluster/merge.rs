@@ -189,7 +189,14 @@ impl FleetLog {
         ] {
             report.figures.insert(key.into(), value);
         }
-        ClusterOutcome { run, report, fidelity, request_failures, client_lag_max_ms }
+        ClusterOutcome {
+            run,
+            report,
+            fidelity,
+            request_failures,
+            client_lag_max_ms,
+            station_entries: Default::default(),
+        }
     }
 }
 

@@ -1,10 +1,13 @@
 //! Plays a whole scenario on a cluster, and evaluates the result.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use cairn_client::{EntryList, EntryParameters};
+use cairn_model::fleet::{NodeId, Role};
 use rayon::prelude::*;
 use tokio::task::JoinSet;
 
@@ -30,6 +33,8 @@ pub struct ClusterOutcome {
     pub request_failures: Vec<String>,
     /// The most real time by which a request was sent after its scheduled time.
     pub client_lag_max_ms: f64,
+    /// What each running station said of the entries when the scenario ended. Empty after a run on several hosts.
+    pub station_entries: BTreeMap<String, EntryList>,
 }
 
 impl ClusterOutcome {
@@ -66,13 +71,21 @@ impl Cluster {
     /// Plays the workload and the faults until the scenario ends, stops the nodes, and verifies their stores.
     /// Fails at once if a node exits by itself.
     pub async fn run_scenario(self: &Arc<Self>) -> Result<ClusterOutcome> {
-        self.run_share().await?;
+        let logged_wire_bytes = self.play_scenario().await?;
+        let station_entries = self.fetch_station_entries().await;
+        self.finish_share(logged_wire_bytes).await?;
         let cluster = self.clone();
-        tokio::task::spawn_blocking(move || cluster.evaluate_run()).await?
+        let outcome = tokio::task::spawn_blocking(move || cluster.evaluate_run()).await??;
+        Ok(ClusterOutcome { station_entries, ..outcome })
     }
 
     /// As [`Self::run_scenario`] for this host's nodes, but only writes the logs from which the run is evaluated.
     pub async fn run_share(self: &Arc<Self>) -> Result<()> {
+        self.finish_share(self.play_scenario().await?).await
+    }
+
+    /// Returns the totals of the last heartbeat.
+    async fn play_scenario(self: &Arc<Self>) -> Result<Vec<u64>> {
         let inject_faults = async {
             // The clients already run, because each node counts as running from its own start.
             if self.log.is_synced {
@@ -90,6 +103,25 @@ impl Cluster {
             error = self.wait_for_unexpected_exit() => return Err(error),
             Err(error) = self.log_heartbeats(&mut logged_wire_bytes), if self.log.is_synced => return Err(error),
         };
+        Ok(logged_wire_bytes)
+    }
+
+    async fn fetch_station_entries(&self) -> BTreeMap<String, EntryList> {
+        let parameters =
+            EntryParameters { since: Some(jiff::Timestamp::UNIX_EPOCH), limit: Some(10_000), ..Default::default() };
+        let is_station = |node: &NodeId| self.scenario.nodes[node.index()].role == Role::Station;
+        let mut lists = BTreeMap::new();
+        for node in self.scenario.iter_nodes().filter(is_station).map(|node| self.get_node_by_id(node)) {
+            if node.is_running()
+                && let Ok(list) = node.get_client().list_entries(&parameters).await
+            {
+                lists.insert(node.get_name().to_owned(), list);
+            }
+        }
+        lists
+    }
+
+    async fn finish_share(self: &Arc<Self>, mut logged_wire_bytes: Vec<u64>) -> Result<()> {
         self.nodes.iter().try_for_each(ClusterNode::check_process)?;
         self.stop().await?;
         self.log_heartbeat(&mut logged_wire_bytes)?;

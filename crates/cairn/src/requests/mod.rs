@@ -2,6 +2,7 @@
 
 pub mod archive;
 mod arguments;
+pub mod entries;
 pub mod explain;
 pub mod export;
 #[cfg(feature = "archive")]

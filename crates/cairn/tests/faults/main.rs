@@ -6,6 +6,7 @@ mod claims;
 mod clocks;
 mod completeness;
 mod disks;
+mod entries;
 mod eviction;
 mod fleet;
 mod forgery;

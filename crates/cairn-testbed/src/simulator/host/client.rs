@@ -3,6 +3,7 @@
 use anyhow::{Context, Result};
 use cairn_core::driver::{Event, Intent, RequestId};
 use cairn_model::alias::Alias;
+use cairn_model::field_report::{EntryReport, EntryValues};
 use cairn_model::ranking::{Query, rank_items};
 
 use super::Host;
@@ -103,7 +104,25 @@ impl Host<'_> {
             });
         }
         let estimated_recall = self.estimate_recall(region, &candidates);
+        self.report_entry(visit, estimated_recall);
         let answer = Answer { visit, latency_ms: None, observations, headers, completeness, estimated_recall };
         self.recorder.record_answer(answer);
+    }
+
+    /// Makes the links carry the entry. No simulated station evaluates it, so its values only have their real size.
+    fn report_entry(&mut self, visit: u32, estimated_recall: Option<f64>) {
+        let scenario = self.environment.scenario;
+        let area = &scenario.areas[scenario.visits[visit as usize].area];
+        let entry = EntryReport {
+            id: visit,
+            entered_at: self.clock,
+            area: area.name.clone(),
+            fingerprint: u32::MAX,
+            values: EntryValues { known_value: 1.0, selected_value: 1.0, own_value: 1.0, hazard_count: 1000 },
+            estimated_recall: estimated_recall.map(|recall| recall as f32),
+            claim_age_s: Some(3600),
+            ..EntryReport::default()
+        };
+        self.pass_event(Event::GroundEntered { entry: entry.into(), region: area.get_region().clone() });
     }
 }
