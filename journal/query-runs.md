@@ -72,6 +72,8 @@ The imports include all other changes since 0.4.0. Most likely the rebuilds for 
 
 ## What remains
 
+The [next entry](query-links-and-wide-entries.md) has what became of these.
+
 The profile is flat, with no function above 6%. All kinds together take 80 ms where scans take 46, so the notes, or the one connection that the threads share, are the longest stage.
 Next: time those two, share the cells' rings between kinds, read pages outside the lock, and vectorize the boundary test.
 

@@ -2,6 +2,7 @@
 
 mod bounded_work;
 mod history;
+mod rare_cases;
 mod watches;
 
 use std::collections::{BTreeMap, HashMap, HashSet};

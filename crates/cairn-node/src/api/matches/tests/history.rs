@@ -19,7 +19,7 @@ use cairn_model::shape::METRES_PER_DEGREE;
 use cairn_model::storage::Transaction;
 use cairn_model::transfer::TransferClass;
 use cairn_model::value::{Kind, ValueModel};
-use cairn_store::{Store, StoreConfig};
+use cairn_store::{Store, StoreConfig, StoreError};
 use geo::Coord;
 use rand::prelude::*;
 use tempfile::TempDir;
@@ -41,6 +41,15 @@ impl Signer for AcceptingSigner {
     fn verify(&self, _: NodeId, _: &[u8], _: &[u8; 64]) -> bool {
         true
     }
+}
+
+fn write_payload(store: &Store, envelope: &Envelope, sender: mpsc::Sender<Result<(), StoreError>>) {
+    let payload = vec![0; envelope.header().size_bytes as usize];
+    let (range, hashes) = (0..payload.len() as u32, ChunkHashes::for_payload(&payload));
+    let frame = Frame { envelope: envelope.clone(), range, class: TransferClass::Archive, hashes };
+    let mut writer = store.begin_reception(frame).unwrap();
+    writer.write_bytes(&payload).unwrap();
+    writer.finish(move |result| sender.send(result.map(drop)).unwrap());
 }
 
 /// A place that is visited during a part of the history.
@@ -270,16 +279,23 @@ impl History {
         for (index, stored) in self.stored.iter_mut().enumerate().filter(|(_, stored)| !stored.is_held) {
             stored.is_held = self.rng.random_bool(if index < first_index { 0.2 } else { 0.97 });
             if stored.is_held {
-                let payload = vec![0; stored.envelope.header().size_bytes as usize];
-                let (range, hashes) = (0..payload.len() as u32, ChunkHashes::for_payload(&payload));
-                let frame = Frame { envelope: stored.envelope.clone(), range, class: TransferClass::Archive, hashes };
-                let (mut writer, sender) = (self.store.begin_reception(frame).unwrap(), sender.clone());
-                writer.write_bytes(&payload).unwrap();
-                writer.finish(move |result| sender.send(result.map(drop)).unwrap());
+                write_payload(&self.store, &stored.envelope, sender.clone());
             }
         }
         drop(sender);
         results.into_iter().for_each(Result::unwrap);
+    }
+
+    /// Stores one payload of robot 0, and returns its index in `stored`.
+    pub fn add_payload(&mut self, metadata: Metadata, size_bytes: usize) -> usize {
+        let (index, (sender, results)) = (self.stored.len(), mpsc::channel());
+        let alias = Alias { stream: StreamId::new(NodeId(0), 1), sequence: index as u32 };
+        let envelope =
+            Envelope::sign(&Header::for_payload(metadata, &vec![0; size_bytes]), alias, &AcceptingSigner).unwrap();
+        write_payload(&self.store, &envelope, sender);
+        self.stored.push(Stored { envelope, is_held: true });
+        results.into_iter().for_each(Result::unwrap);
+        index
     }
 
     fn draw_held_aliases(&mut self, count: usize) -> AliasSet {
@@ -289,8 +305,13 @@ impl History {
 
     /// Copies the headers and summaries of some payloads, and then deletes `deleted_count` of those.
     pub fn copy_and_delete(&mut self, copied_count: usize, deleted_count: usize) {
-        let (aliases, (sender, results)) = (self.draw_held_aliases(copied_count), mpsc::channel());
+        let aliases = self.draw_held_aliases(copied_count);
         let deletions: AliasSet = aliases.iter().sample(&mut self.rng, deleted_count).into_iter().collect();
+        self.copy_and_delete_aliases(aliases, deletions);
+    }
+
+    pub fn copy_and_delete_aliases(&mut self, aliases: AliasSet, deletions: AliasSet) {
+        let (sender, results) = mpsc::channel();
         let (write, copy_sender) = (HeaderWrite::CopyPayloads { aliases, min_captured_at: 0 }, sender.clone());
         self.store
             .write_headers(write, STATION, &AcceptingSigner, move |result| copy_sender.send(result.map(drop)).unwrap());

@@ -1,0 +1,77 @@
+//! Arrangements that the seeded histories almost never draw.
+
+use cairn_model::Timestamp;
+use cairn_model::grid::Position;
+
+use super::*;
+
+/// Adds a thaw hole that lies `north_m` from `centre`, and returns its index in `history.stored`.
+fn add_hole(
+    history: &mut History,
+    (centre, north_m, radius_m): (Coord, f64, f64),
+    (captured_at, size_bytes): (Timestamp, usize),
+    predecessors: &[usize],
+) -> usize {
+    let metadata = Metadata {
+        source: history.fleet.nodes[0].name.clone(),
+        captured_at,
+        kind: "thaw_hole".into(),
+        position: Position::from_coord(centre + Coord { x: 0.0, y: north_m / METRES_PER_DEGREE }),
+        radius_mm: (radius_m * 1000.0) as u32,
+        importance_e9: 500_000_000,
+        media_type: cairn_model::observation::DEFAULT_MEDIA_TYPE.into(),
+        supersedes: predecessors.iter().map(|index| history.stored[*index].envelope.id()).collect(),
+        ..Metadata::default()
+    };
+    history.add_payload(metadata, size_bytes)
+}
+
+/// Returns a history, the centre of one of its tiles, and a bare line 45 m south of that, which stays in the central cell.
+fn create_history() -> (History, Coord, QueryArea) {
+    let history = History::new(1);
+    let resolution = history.fleet.model.resolution;
+    let centre = Cell::from_position(Position::from_degrees(10.0, 10.0).unwrap(), resolution).split().0.get_centre();
+    let line = [-10.0, 10.0].map(|x_m| centre + Coord { x: x_m, y: -45.0 } / METRES_PER_DEGREE);
+    let route = Route::new(line.into_iter().collect(), 0.0, None, resolution).unwrap();
+    (history, centre, QueryArea::from_route(&route, resolution))
+}
+
+/// Returns the answer from runs, after comparing it with the exhaustive one.
+fn rank_sealed_history(history: &History, area: &QueryArea, query: &Query) -> RankedArea {
+    let limits = RunLimits { max_direct_row_count: 1, ..RunLimits::default() };
+    seal_all_runs(&mut RunSealer::new(history.store.clone(), limits));
+    let (excluded, meter) = (AliasSet::new(), WorkMeter::default());
+    let input = create_input(history, area, query, (&excluded, &meter));
+    let actual = pruned::rank_area(&input).ok().unwrap();
+    assert_equal_answers(&actual, &exhaustive::rank_area(&input, None).ok().unwrap().unwrap(), "a rare case");
+    actual
+}
+
+#[test]
+fn an_occluded_entry_covers_a_cell_in_which_its_occluder_misses_the_route() {
+    let (mut history, centre, area) = create_history();
+    // The first two hide the third. The first covers the cell's centre, and only the second touches the route.
+    for (age_ms, (north_m, radius_m)) in (1..).zip([(257.0, 300.0), (-302.0, 300.0), (-20.0, 30.0), (-302.0, 299.0)]) {
+        add_hole(&mut history, (centre, north_m, radius_m), (NOW - 1000 * age_ms, 8), &[]);
+    }
+    let ranked = rank_sealed_history(&history, &area, &Query { limit: Some(0), ..Query::default() });
+    let coverage = &ranked.ranking.coverage[2];
+    assert_eq!((coverage.item_count, coverage.covered_cell_count), (3, 1));
+}
+
+#[test]
+fn a_listed_correction_replaces_an_entry_through_a_pending_one() {
+    let (mut history, centre, area) = create_history();
+    let mut add_report = |age_ms, size_bytes, predecessors: &[usize]| {
+        add_hole(&mut history, (centre, -45.0, 10.0), (NOW - age_ms, size_bytes), predecessors)
+    };
+    let first = add_report(4000, 8, &[]);
+    // This correction exceeds `max_bytes`.
+    add_report(3000, 100, &[first]);
+    let pending = add_report(2000, 8, &[first]);
+    let last = add_report(1000, 8, &[pending]);
+    let [pending, last] = [pending, last].map(|index| AliasSet::from_iter([history.stored[index].envelope.alias()]));
+    history.copy_and_delete_aliases(pending.clone(), pending);
+    let query = Query { limit: Some(20), max_bytes: Some(50), ..Query::default() };
+    assert_eq!(rank_sealed_history(&history, &area, &query).listed, last);
+}
