@@ -26,7 +26,7 @@ const BULK_SHARE: f64 = 0.5;
 
 /// The wire bytes of one acknowledgement of the transport, which on a beam covers many packets and so some gaps.
 pub const ACK_BYTES: f64 = 72.0;
-const MIN_ACK_INTERVAL_MS: f64 = 30.0;
+pub const MIN_ACK_INTERVAL_MS: f64 = 30.0;
 pub const MAX_ACK_INTERVAL_MS: f64 = 750.0;
 /// What the acknowledgements of all uploads may take of a beam.
 const ACK_SHARE: f64 = 0.04;

@@ -43,6 +43,12 @@ impl DecodedDemand {
         let request = RequestedPayloads::decode(encoded.payload_request.clone());
         Self { forecast: RobotDemand::new(&encoded, fleet), request, encoded }
     }
+
+    /// Returns whether the score of `candidate` exceeds the robot's price for it.
+    pub fn accepts_delivery(&self, TransferCandidate { item, priority, .. }: &TransferCandidate) -> bool {
+        priority.score > self.encoded.min_score
+            && (priority.score > self.encoded.min_predicted_score || !self.forecast.is_speculative(item))
+    }
 }
 
 /// The state that the producers read.
@@ -59,7 +65,7 @@ pub struct DeliveryView<'a> {
     pub pass_bytes: u64,
 }
 
-fn create_delivery(item: &Arc<Item>, score: f32) -> TransferCandidate {
+pub fn create_delivery(item: &Arc<Item>, score: f32) -> TransferCandidate {
     TransferCandidate::new(item, Priority::new(TransferClass::Delivery, score))
 }
 
@@ -94,9 +100,7 @@ impl DeliveryView<'_> {
         let selected = self
             .iter_by_gain(forecast, elapsed_s)
             .take_while(|candidate| candidate.priority.score > encoded.min_score)
-            .filter(|candidate| {
-                candidate.priority.score > encoded.min_predicted_score || !forecast.is_speculative(&candidate.item)
-            });
+            .filter(|candidate| demand.accepts_delivery(candidate));
         self.limit_to_pass(selected).collect()
     }
 
@@ -114,12 +118,23 @@ impl DeliveryView<'_> {
         let Self { context, index, arrivals, .. } = *self;
         let mut builder =
             SelectionBuilder::for_receiver(&context.config, context.now, arrivals.unwrap_or(index), u64::MAX);
-        let held = HeldItems { index: arrivals.and(Some(index)), contains: self.is_held };
-        for tile in arrivals.map_or_else(|| forecast.iter_tiles().collect(), TileIndex::list_tiles) {
+        self.add_needs(&mut builder, forecast, elapsed_s);
+        builder.build().map(|selected| create_delivery(selected.item, selected.score))
+    }
+
+    /// Describes the current receiver of `builder` by `forecast`, `elapsed_s` after it was written.
+    pub fn add_needs(&self, builder: &mut SelectionBuilder<'_>, forecast: &RobotDemand, elapsed_s: f32) {
+        let held = HeldItems { index: self.arrivals.and(Some(self.index)), contains: self.is_held };
+        for tile in self.arrivals.map_or_else(|| forecast.iter_tiles().collect(), TileIndex::list_tiles) {
             let weights = forecast.iter_weights(tile, elapsed_s);
             builder.add_tile(tile, &held, |need| forecast.describe_need(need, tile, weights));
         }
-        builder.build().map(|selected| create_delivery(selected.item, selected.score))
+    }
+
+    /// Adds to `plan` the distinct payloads and the scans that `demand` requests, in the robot's own pass.
+    pub fn add_requested(&self, plan: &mut Vec<TransferCandidate>, demand: &DecodedDemand, elapsed_s: f32) {
+        self.append_unplanned(plan, &self.rank_redundant(demand));
+        self.merge_scans(plan, demand, Some(elapsed_s));
     }
 
     /// Returns the distinct payloads of the areas that `demand` requests, best first. The scores are low, so these

@@ -20,5 +20,11 @@ pub fn poll_beam(
     for BeamTransfer { peer, transfer, .. } in &transfers[first_index..] {
         record_departure(services, role, *peer, transfer);
     }
+    let Services { context, inventory, links, beam, deliveries, .. } = services;
+    let members = beam.poll_joint_plan(links, backlog, context.now);
+    if !members.is_empty() {
+        deliveries.plan_jointly(context, inventory.index(), links, members);
+        beam.rank_new_plans(links, backlog, context.now);
+    }
     has_grants
 }

@@ -111,6 +111,7 @@ pub fn poll_actions(services: &mut Services, suspends_claims: bool, actions: &mu
             if matches!(action, Action::SendHeaders { .. }) {
                 links[peer].scheduler_mut().set_unsent_headers(true);
             }
+            links[peer].scheduler_mut().record_header_bytes(size_bytes as u64);
             counters.control_bytes_sent += size_bytes as u64;
             actions.push(action);
         }

@@ -1,6 +1,7 @@
 //! Which transfers start on a satellite's beam. [`crate::beam`] has the driver's side.
 //!
-//! Each link keeps its own queue, offers and grants. The beam merges the heads of those queues.
+//! Each link keeps its own queue, offers and grants. The beam merges the heads of those queues. A link sends in the order
+//! started, so a unicast starts in short ranges, between which a better payload can pass it.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -11,15 +12,25 @@ use cairn_model::item::CHUNK_BYTES;
 use cairn_model::transfer::{Deadline, Priority};
 use rustc_hash::FxHashMap;
 
+use super::connection::Link;
 use super::multicast::{
     JointRanking, Receiver, compute_joint_score, estimate_redundancy_factor, is_overrated, select_receivers,
 };
 use super::queue::DeliveryKey;
 use super::table::LinkTable;
-use crate::beam::{BeamBacklog, BeamTransfer, Turn};
+use crate::beam::{BeamBacklog, BeamTransfer, LinkBacklog, Turn};
 use crate::context::Context;
 use crate::driver::Transfer;
+use crate::planner::joint::JointReceiver;
 use crate::planner::strategy::get_strategy;
+use crate::timer::Timer;
+
+/// A range of a unicast takes about this long, and at least a chunk.
+const RANGE_MS: f64 = 1000.0;
+/// The frame of each range repeats the hashes of all chunks, so this many ranges add 1.6% to a payload.
+const MAX_RANGE_COUNT: u32 = 32;
+/// As often as a busy link outside the group gets its arrivals.
+const JOINT_PLAN_PERIOD_MS: i64 = 20_000;
 
 /// A link's claim to start its next transfer. The greatest wins.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -60,6 +71,9 @@ pub struct BeamScheduler {
     turn_count: u64,
     equal_shares: EqualShares,
     joint_ranking: JointRanking,
+    joint_plan_timer: Timer,
+    /// The latest [`LinkBacklog::rate`] above zero of each link, which a driver reports only with a backlog.
+    link_rates: FxHashMap<NodeId, f64>,
 }
 
 /// What becomes of the highest bid.
@@ -85,13 +99,30 @@ impl BeamScheduler {
     ) -> bool {
         let (now, has_equal_shares) = (context.now, !get_strategy(context.config.policy).ranks_beam());
         let backlog = &BeamBacklog { group: backlog.group.filter(|_| !has_equal_shares), ..*backlog };
+        self.link_rates.extend(backlog.links.iter().filter(|link| link.rate > 0.0).map(|link| (link.peer, link.rate)));
+        let is_interrupted = |link: &&Link| link.queue().has_rest() && backlog.find_link(link.peer()).is_none();
+        for peer in Vec::from_iter(links.iter_role(Role::Robot).filter(is_interrupted).map(Link::peer)) {
+            links[peer].scheduler_mut().raise_rest(now);
+        }
+        if self.joint_ranking.is_empty() {
+            // After an idle period, the first payload that several members have granted would otherwise leave by unicast.
+            self.rank_new_plans(links, backlog, now);
+        }
         let (mut bids, has_grants) = self.collect_bids(links, backlog, now);
+        let find_min_priority = |link: &Link| find_blocked_priority(backlog, link, now).filter(|_| !has_equal_shares);
+        let mut min_priority = links
+            .iter_role(Role::Robot)
+            .filter(|link| link.queue().has_unanswered_offer())
+            .filter_map(find_min_priority)
+            .max();
         let mut started_bytes = 0;
         while let Some(mut bid) =
             bids.pop().filter(|bid| bid.is_first_payload || started_bytes < compute_credit_bytes(backlog, bid.priority))
         {
             let peer = bid.peer.0;
-            if !bid.is_first_payload && self.joint_ranking.withholds_transfer(peer, bid.priority) {
+            let must_wait =
+                Some(bid.priority) < min_priority || self.joint_ranking.withholds_transfer(peer, bid.priority);
+            if must_wait && !bid.is_first_payload {
                 continue;
             }
             // The head of the queue may no longer be needed or fit in the pass, or may have left in a multicast.
@@ -99,8 +130,7 @@ impl BeamScheduler {
                 links[peer].scheduler_mut().prune_grants(now, bid.unsent_bytes, &is_needed) == Some(bid.priority);
             match if is_current { self.decide_bid(context, links, backlog, &bid) } else { Decision::Rescored } {
                 Decision::Unicast => {
-                    // The rest of a first payload competes by its priority, so that a long one of little value delays nobody.
-                    let max_bytes = if bid.is_first_payload { CHUNK_BYTES } else { u32::MAX };
+                    let max_bytes = self.compute_range_bytes(backlog, &links[peer], bid.is_first_payload);
                     let started = links[peer].scheduler_mut().start_on_beam(now, bid.unsent_bytes, max_bytes);
                     let Some(transfer) = started else { continue };
                     let size_bytes = transfer.range.len() as u64;
@@ -127,12 +157,19 @@ impl BeamScheduler {
                     }));
                 }
                 Decision::Rescored => {}
-                Decision::Postponed => continue,
+                Decision::Postponed => {
+                    min_priority = min_priority.max(links[peer].queue().find_settled_priority(now));
+                    continue;
+                }
             }
-            if let Some(priority) = links[peer].queue().get_sendable_priority(now)
-                && bid.unsent_bytes < bid.horizon_bytes
-            {
-                bids.push(Bid { priority, share_bytes: Reverse(self.equal_shares.get_count(peer)), ..bid });
+            if bid.unsent_bytes < bid.horizon_bytes {
+                let share_bytes = Reverse(self.equal_shares.get_count(peer));
+                bids.extend(links[peer].queue().get_sendable_priority(now).map(|priority| Bid {
+                    priority,
+                    share_bytes,
+                    ..bid
+                }));
+                min_priority = min_priority.max(find_min_priority(&links[peer]));
             }
         }
         // A delivery that rises above its link's grants blocks them until it is offered, which precedes the next poll.
@@ -141,6 +178,38 @@ impl BeamScheduler {
             _ => self.joint_ranking.clear_audiences(),
         }
         has_grants
+    }
+
+    /// Returns the members whose deliveries are due to be planned together. The caller then calls [`Self::rank_new_plans`].
+    pub fn poll_joint_plan(
+        &mut self,
+        links: &LinkTable,
+        backlog: &BeamBacklog,
+        now: Timestamp,
+    ) -> Vec<(NodeId, JointReceiver)> {
+        if self.joint_ranking.is_empty() || !self.joint_plan_timer.poll(now, JOINT_PLAN_PERIOD_MS) {
+            return Vec::new();
+        }
+        self.joint_ranking.list_joint_receivers(links, backlog)
+    }
+
+    /// Gives the deliveries of all members their joint scores at once.
+    pub fn rank_new_plans(&mut self, links: &mut LinkTable, backlog: &BeamBacklog, now: Timestamp) {
+        if let Some(group) = backlog.group {
+            self.joint_ranking.expire_ranking();
+            self.joint_ranking.rank_deliveries(links, backlog, group, now);
+        }
+    }
+
+    /// Returns how much of its next transfer `link` starts. The rest of a first payload competes by its priority.
+    fn compute_range_bytes(&self, backlog: &BeamBacklog, link: &Link, is_first_payload: bool) -> u32 {
+        if is_first_payload {
+            return CHUNK_BYTES;
+        }
+        let rate = self.link_rates.get(&link.peer()).copied().unwrap_or(link.budget().get_rate()).min(backlog.rate);
+        let min_count = link.queue().get_next_size_bytes().unwrap_or(1).div_ceil(MAX_RANGE_COUNT * CHUNK_BYTES).max(1);
+        let chunk_count = (rate * RANGE_MS / f64::from(CHUNK_BYTES)).round() as u32;
+        chunk_count.max(min_count).saturating_mul(CHUNK_BYTES)
     }
 
     fn take_turn(&mut self, priority: Option<Priority>) -> Turn {
@@ -182,7 +251,7 @@ impl BeamScheduler {
         let Some(key) = links[leader].queue().get_next_delivery().filter(|_| !bid.is_first_payload) else {
             return Decision::Unicast;
         };
-        let mut receivers = self.joint_ranking.list_receivers(links, backlog, leader, key, now);
+        let mut receivers = self.joint_ranking.list_receivers(links, backlog, leader, key, context);
         let (own_score, joint_score) = (receivers[0].score, compute_joint_score(&receivers));
         if is_overrated(score, joint_score) {
             if links[leader].queue().is_next_fresh(now) && self.joint_ranking.awaits_replies(links, key, now) {
@@ -211,6 +280,15 @@ impl BeamScheduler {
             }
         }
     }
+}
+
+/// Returns the priority of what `link` would send but for a grant that is not yet overdue. No lower transfer starts meanwhile.
+fn find_blocked_priority(backlog: &BeamBacklog, link: &Link, now: Timestamp) -> Option<Priority> {
+    let is_busy = |link: &LinkBacklog| link.unsent_bytes >= to_horizon_bytes(backlog, link.rate);
+    let is_blocked = !link.queue().can_send(now)
+        && !link.queue().is_reply_overdue(now)
+        && !backlog.find_link(link.peer()).is_some_and(is_busy);
+    is_blocked.then(|| link.queue().find_settled_priority(now))?
 }
 
 fn to_horizon_bytes(backlog: &BeamBacklog, rate: f64) -> u64 {

@@ -5,6 +5,7 @@ use cairn_model::fleet::NodeId;
 use cairn_model::plan::{Contact, SCHEDULE_TOLERANCE_MS, UNPLANNED_RATE_BPS};
 
 use super::queue::LinkLimits;
+use crate::beam::{ACK_BYTES, MIN_ACK_INTERVAL_MS};
 use crate::config::NodeConfig;
 use crate::contacts::get_payload_rate;
 use crate::driver::MIN_AIR_TIME_SHARE;
@@ -46,12 +47,10 @@ const MAX_TRANSFER_SHARE: f64 = 0.125;
 /// The same between stations. A longer transfer would outlast its grant, or never finish between frequent restarts.
 const MAX_TERRESTRIAL_TRANSFER_MS: f64 = 30_000.0;
 
-/// A link that takes multicasts leaves the rest of its contact's volume to messages and unforeseen repairs.
-const MULTICAST_VOLUME_SHARE: f64 = 0.9;
+/// A link that takes multicasts leaves the rest of its contact's volume to later messages and unforeseen repairs.
+const MULTICAST_VOLUME_SHARE: f64 = 0.97;
 /// See [`LinkBudget::compute_spendable_bytes`].
 const ARRIVAL_TIME_SHARE: f64 = 0.3;
-/// Repairs for other receivers seldom make a multicast longer than this many times its size.
-const MAX_REDUNDANCY_FACTOR: u64 = 3;
 
 /// Returns the time from an offer to its reply while both directions are full.
 fn estimate_reply_delay_ms(contact: &Contact) -> f64 {
@@ -108,6 +107,8 @@ pub struct LinkBudget {
     /// The link bytes that a beam has started for this link since then, and the part of them that was multicast.
     beam_bytes: u64,
     multicast_bytes: u64,
+    /// The control messages since then.
+    message_bytes: u64,
     /// The rate at which multicasts can use the link's grants, or zero.
     multicast_rate: f64,
 }
@@ -151,6 +152,7 @@ impl LinkBudget {
             created_at: now,
             beam_bytes: 0,
             multicast_bytes: 0,
+            message_bytes: 0,
             multicast_rate: 0.0,
         }
     }
@@ -228,11 +230,14 @@ impl LinkBudget {
         if self.multicast_bytes == 0 {
             return remaining_bytes;
         }
-        remaining_bytes.min(self.compute_multicast_volume(end_at).saturating_sub(self.beam_bytes))
+        remaining_bytes.min(self.compute_free_volume(end_at))
     }
 
-    fn compute_multicast_volume(&self, until: Timestamp) -> u64 {
-        (MULTICAST_VOLUME_SHARE * self.get_rate() * until.saturating_sub(self.created_at) as f64) as u64
+    /// Returns what the link's rate allows until `until`, less all that it has taken, and the most that acknowledgements can take.
+    fn compute_free_volume(&self, until: Timestamp) -> u64 {
+        let rate = MULTICAST_VOLUME_SHARE * self.get_rate() - ACK_BYTES / MIN_ACK_INTERVAL_MS;
+        let volume_bytes = rate * until.saturating_sub(self.created_at) as f64;
+        (volume_bytes as u64).saturating_sub(self.beam_bytes + self.message_bytes)
     }
 
     /// Returns whether the link may take a multicast, which is faster than its own rate. A half-duplex robot hears nothing
@@ -244,16 +249,30 @@ impl LinkBudget {
     /// Returns what a link that has taken multicasts may spend on its present deliveries. Its rate bounds what it takes over the
     /// whole contact, and a part of the remaining time stays free for payloads that have yet to arrive.
     pub fn compute_spendable_bytes(&self, now: Timestamp) -> Option<u64> {
-        let remaining_ms = self.end_at.map_or(0, |end_at| end_at.saturating_sub(now).min(MAX_PLANNING_MS));
-        let until = now.saturating_add((remaining_ms as f64 * (1.0 - ARRIVAL_TIME_SHARE)) as i64);
-        (self.multicast_bytes > 0).then(|| self.compute_multicast_volume(until).saturating_sub(self.beam_bytes))
+        (self.multicast_bytes > 0).then(|| self.compute_free_volume(now.saturating_add(self.compute_spendable_ms(now))))
     }
 
-    /// Returns whether the rest of the contact has the time and the volume for a multicast of `size_bytes` and its repairs.
-    pub fn fits_multicast(&self, now: Timestamp, size_bytes: u32) -> bool {
-        let max_bytes = self.beam_bytes + MAX_REDUNDANCY_FACTOR * u64::from(size_bytes);
+    /// The same for its unicasts and repairs, if the link runs at `rate_factor` times its rate.
+    pub fn compute_unicast_bytes(&self, now: Timestamp, rate_factor: f32) -> u64 {
+        let rate = f64::from(rate_factor) * self.get_rate();
+        self.end_at.map_or(u64::MAX, |_| (rate * self.compute_spendable_ms(now) as f64) as u64)
+    }
+
+    fn compute_spendable_ms(&self, now: Timestamp) -> i64 {
+        let remaining_ms = self.end_at.map_or(0, |end_at| end_at.saturating_sub(now).min(MAX_PLANNING_MS));
+        (remaining_ms as f64 * (1.0 - ARRIVAL_TIME_SHARE)) as i64
+    }
+
+    /// Returns whether the rest of the contact has the time for a multicast of `size_bytes`, and the volume for
+    /// `redundancy_factor` times that.
+    pub fn fits_multicast(&self, now: Timestamp, size_bytes: u32, redundancy_factor: f32) -> bool {
+        let max_bytes = (redundancy_factor * size_bytes as f32) as u64;
         u64::from(size_bytes) < self.get_remaining_bytes(now)
-            && self.end_at.is_none_or(|end_at| max_bytes < self.compute_multicast_volume(end_at))
+            && self.end_at.is_none_or(|end_at| max_bytes < self.compute_free_volume(end_at))
+    }
+
+    pub fn record_messages(&mut self, size_bytes: u64) {
+        self.message_bytes += size_bytes;
     }
 
     pub fn takes_multicast(&self) -> bool {

@@ -1,6 +1,6 @@
 //! Sending a delivery once for all linked robots that need it.
 //!
-//! Each robot's link keeps its own plan, offers and grants. The queues of the group's members are ordered by *joint*
+//! Each robot's link keeps its own offers and grants, and its part of a [joint plan](crate::delivery). The queues of the group's members are ordered by *joint*
 //! scores, to which every member that has a payload queued adds its own. So the best payload of the beam is near the head of
 //! each of those queues, and has been granted by all of them when its turn comes. journal/multicast.md has the measurements.
 //!
@@ -17,6 +17,8 @@ use super::connection::Link;
 use super::queue::DeliveryKey;
 use super::table::LinkTable;
 use crate::beam::{BeamBacklog, GroupBacklog, GroupMember, count_repair_symbols};
+use crate::context::Context;
+use crate::planner::joint::{JointReceiver, JointScore};
 use crate::timer::Timer;
 
 /// Receivers also come and go without a new plan.
@@ -27,6 +29,8 @@ const MIN_RANKING_PERIOD_MS: i64 = 250;
 const SCORE_TOLERANCE: f32 = 1.1;
 /// The numbers of symbols per source symbol among which the receivers of a multicast are chosen.
 const REDUNDANCY_FACTORS: [f32; 8] = [1.0, 1.12, 1.25, 1.4, 1.65, 2.0, 2.5, 3.3];
+/// Coded repairs for other receivers seldom make a multicast longer than this many times its size.
+const MAX_REDUNDANCY_FACTOR: f32 = 3.0;
 /// The remaining time of a link without a planned end, and the most that counts of any other.
 const MAX_REMAINING_MS: i64 = 300_000;
 /// The score of a delivery for which its robot's contact has no volume at present. It does not leave.
@@ -46,26 +50,6 @@ impl Receiver {
     /// Returns the share of a payload that it lacks after the group has got `redundancy_factor` symbols per source symbol.
     pub fn compute_missing_share(&self, redundancy_factor: f32) -> f32 {
         (1.0 - redundancy_factor * self.reception_share).max(0.0)
-    }
-}
-
-/// The expected gain per byte of one transmission.
-#[derive(Clone, Copy, Default)]
-struct JointScore {
-    /// What unicast to the best receiver gains.
-    max_score: f32,
-    /// A receiver that hears only a share of the symbols needs more of them, and counts by that share.
-    weighted_sum: f32,
-}
-
-impl JointScore {
-    fn add_receiver(&mut self, score: f32, reception_share: f32) {
-        self.max_score = self.max_score.max(score);
-        self.weighted_sum += score * reception_share;
-    }
-
-    fn to_score(self) -> f32 {
-        self.max_score.max(self.weighted_sum)
     }
 }
 
@@ -158,6 +142,26 @@ impl JointRanking {
         self.price
     }
 
+    /// Returns the members that the last ranking has covered, and that have had their first payload.
+    pub fn list_joint_receivers(&self, links: &LinkTable, backlog: &BeamBacklog) -> Vec<(NodeId, JointReceiver)> {
+        let to_receiver = |member: &GroupMember| {
+            let link = links.get(member.peer).filter(|link| link.scheduler().has_sent_payload())?;
+            let reception_share = find_reception_share(backlog, link)?;
+            let min_score = self.min_scores.get(&member.peer)?.max(self.price * (1.0 - reception_share));
+            Some((member.peer, JointReceiver { reception_share, min_score }))
+        };
+        backlog.group.iter().flat_map(|group| group.members).filter_map(to_receiver).collect()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.min_scores.is_empty()
+    }
+
+    /// Makes the next call of [`Self::rank_deliveries`] rank them.
+    pub fn expire_ranking(&mut self) {
+        self.timer = Timer::default();
+    }
+
     pub fn clear_audiences(&mut self) {
         (self.audiences, self.min_scores) = Default::default();
     }
@@ -196,7 +200,7 @@ impl JointRanking {
         let joint_scores = self.audiences.iter().map(|(key, audience)| (audience.joint.to_score(), key.get_bytes()));
         let volume_bytes = backlog.rate * remaining_ms as f64 / members.len().max(1) as f64;
         self.price = find_marginal_score(joint_scores.collect(), volume_bytes as u64);
-        members.iter_mut().for_each(|member| member.min_score = self.compute_min_score(member.link, now));
+        members.iter_mut().for_each(|member| member.min_score = self.compute_min_score(member, backlog, now));
         if members.iter().any(|member| member.min_score > 0.0) {
             self.collect_audiences(&members);
         }
@@ -223,23 +227,37 @@ impl JointRanking {
         for &Member { link, reception_share, min_score } in members {
             for (key, own) in link.queue().iter_deliveries().filter(|(_, own)| !is_withheld(*own, min_score)) {
                 let audience = self.audiences.entry(key).or_default();
-                audience.joint.add_receiver(own.score, reception_share);
-                audience.peers.push(link.peer());
+                // A link can have a range twice, if a new plan has split its payload again.
+                if audience.peers.last() != Some(&link.peer()) {
+                    audience.joint.add_receiver(own.score, reception_share);
+                    audience.peers.push(link.peer());
+                }
             }
         }
     }
 
-    /// Returns the lowest own score for which the contact of `link` has volume, among what the beam is expected to send.
-    fn compute_min_score(&self, link: &Link, now: Timestamp) -> f32 {
-        let is_expected = |key: &DeliveryKey| self.audiences[key].joint.to_score() >= self.price;
-        match link.budget().compute_spendable_bytes(now) {
-            None => 0.0,
-            Some(0) => f32::INFINITY,
-            Some(spendable_bytes) => {
-                let expected = link.queue().iter_deliveries().filter(|(key, _)| is_expected(key));
-                find_marginal_score(expected.map(|(key, own)| (own.score, key.get_bytes())).collect(), spendable_bytes)
+    /// Returns the lowest own score for which the contact of `member` has volume and its link has time, among what the beam is
+    /// expected to send. A slow link runs out of time first: its repairs would keep its best payloads waiting.
+    fn compute_min_score(&self, member: &Member, backlog: &BeamBacklog, now: Timestamp) -> f32 {
+        let Member { link, reception_share, .. } = *member;
+        let spendable_bytes = link.budget().compute_spendable_bytes(now).unwrap_or(u64::MAX);
+        if spendable_bytes == 0 {
+            return f32::INFINITY;
+        }
+        let (mut wire_costs, mut link_costs) = (Vec::new(), Vec::new());
+        for (key, own) in link.queue().iter_deliveries() {
+            let audience = &self.audiences[&key];
+            if audience.joint.to_score() >= self.price {
+                let size_bytes = key.get_bytes();
+                let repair_bytes = ((1.0 - reception_share) * size_bytes as f32) as u32;
+                let is_shared = audience.peers.len() > 1;
+                wire_costs.push((own.score, if is_shared { size_bytes + repair_bytes } else { size_bytes }));
+                link_costs.push((own.score, if is_shared { repair_bytes } else { size_bytes }));
             }
         }
+        let unsent_bytes = backlog.find_link(link.peer()).map_or(0, |link| link.unsent_bytes);
+        let link_bytes = link.budget().compute_unicast_bytes(now, reception_share).saturating_sub(unsent_bytes);
+        find_marginal_score(wire_costs, spendable_bytes).max(find_marginal_score(link_costs, link_bytes))
     }
 
     /// Returns whether a member is about to answer its offer of `key`.
@@ -255,13 +273,15 @@ impl JointRanking {
         backlog: &BeamBacklog,
         leader: NodeId,
         key: DeliveryKey,
-        now: Timestamp,
+        context: &Context,
     ) -> Vec<Receiver> {
         let to_receiver = |peer: NodeId| {
             let link = links.get(peer).filter(|link| link.scheduler().has_sent_payload())?;
             let reception_share = find_reception_share(backlog, link)?;
             let score = link.queue().find_granted_score(key)?;
-            let fits = link.budget().fits_multicast(now, key.get_bytes());
+            let redundancy_factor =
+                if context.tuning().use_coded_repair { MAX_REDUNDANCY_FACTOR } else { 2.0 - reception_share };
+            let fits = link.budget().fits_multicast(context.now, key.get_bytes(), redundancy_factor);
             fits.then_some(Receiver { peer, score, reception_share })
         };
         let Some(first) = to_receiver(leader) else {

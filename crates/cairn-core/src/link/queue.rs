@@ -33,6 +33,13 @@ fn is_relayed(transfer: &Transfer) -> bool {
     matches!(transfer.priority.class, TransferClass::Replication | TransferClass::Spare)
 }
 
+/// Returns whether `transfer` is a delivery that a new plan replaces: one that nobody has named, and that has not begun.
+pub fn is_revisable(transfer: &Transfer) -> bool {
+    transfer.priority.class == TransferClass::Delivery
+        && transfer.priority.deadline == Deadline::None
+        && transfer.is_whole()
+}
+
 /// Returns whether `item` is neither newer nor larger than `other`, and so displaces at least as much.
 fn dominates_item(item: &Item, other: &Item) -> bool {
     item.captured_at <= other.captured_at && item.size_bytes <= other.size_bytes
@@ -175,6 +182,8 @@ pub struct SendQueue {
     started: AliasSet,
     /// The payload of the last range that has left.
     last_started: Option<Alias>,
+    /// The granted rest of the delivery that the last transfer was a prefix of, and the link bytes that its score refers to.
+    rest: Option<(DeliveryKey, u64)>,
 }
 
 impl SendQueue {
@@ -362,14 +371,56 @@ impl SendQueue {
         self.full_window = None;
     }
 
+    /// Returns the aliases that a new plan of deliveries must count as sent, because [`Self::revise_grants`] leaves them.
+    pub fn iter_committed(&self) -> impl Iterator<Item = Alias> {
+        let offered = self.offered.iter().flat_map(|offer| &offer.batch);
+        let others = self
+            .waiting
+            .iter()
+            .chain(&self.granted)
+            .chain(&self.deferred)
+            .chain(&self.overflow)
+            .filter(|ranked| !is_revisable(&ranked.transfer));
+        let transfers = offered.chain(others).map(|ranked| &ranked.transfer);
+        transfers.filter(|transfer| transfer.priority.class != TransferClass::Spare).map(|transfer| transfer.item.alias)
+    }
+
+    /// Gives each granted delivery that has not begun its own score in a new plan, or cancels it if `take_score` has none.
+    pub fn revise_grants(&mut self, mut take_score: impl FnMut(Alias) -> Option<f32>) {
+        self.full_window = None;
+        for ranked in std::mem::take(&mut self.granted) {
+            let alias = ranked.transfer.item.alias;
+            match if is_revisable(&ranked.transfer) { take_score(alias) } else { Some(ranked.own_score) } {
+                Some(own_score) => self.granted.push(Ranked { own_score, ..ranked }),
+                None => self.cancel_grant(alias),
+            }
+        }
+    }
+
     /// Returns the key of the highest granted transfer, if it is a delivery.
     pub fn get_next_delivery(&self) -> Option<DeliveryKey> {
         DeliveryKey::new(&self.granted.peek()?.transfer)
     }
 
+    /// Returns the size of the payload of the highest granted transfer.
+    pub fn get_next_size_bytes(&self) -> Option<u32> {
+        Some(self.granted.peek()?.transfer.item.size_bytes)
+    }
+
     /// Returns whether lower transfers may still overtake the highest granted one.
     pub fn is_next_fresh(&self, now: Timestamp) -> bool {
         self.granted.peek().is_some_and(|ranked| !has_elapsed(now, ranked.transfer.ranked_at, MAX_OVERTAKING_MS))
+    }
+
+    /// Returns the highest priority among the next transfers that lower ones may no longer overtake.
+    pub fn find_settled_priority(&self, now: Timestamp) -> Option<Priority> {
+        let transfers = self.iter_outstanding().chain(self.waiting.peek()).map(|ranked| &ranked.transfer);
+        let settled = transfers.filter(|transfer| has_elapsed(now, transfer.ranked_at, MAX_OVERTAKING_MS));
+        settled.map(|transfer| transfer.priority).max()
+    }
+
+    pub fn has_unanswered_offer(&self) -> bool {
+        !self.offered.is_empty()
     }
 
     /// Returns whether the delivery `key` is in an offer whose reply is not yet overdue.
@@ -653,19 +704,38 @@ impl SendQueue {
         is_needed: impl Fn(&Transfer) -> bool,
     ) -> Option<Transfer> {
         self.prune_grants(now, remaining_bytes, is_needed)?;
-        self.pop_prefix(u32::MAX)
+        self.pop_prefix(now, u32::MAX)
     }
 
     /// Returns the highest granted transfer, or its first `max_bytes`, a multiple of the chunk size. The rest stays granted.
-    pub fn pop_prefix(&mut self, max_bytes: u32) -> Option<Transfer> {
+    pub fn pop_prefix(&mut self, now: Timestamp, max_bytes: u32) -> Option<Transfer> {
         let mut ranked = self.granted.pop()?;
         self.full_window = None;
+        let continued = self.rest.take_if(|(key, _)| Some(*key) == DeliveryKey::new(&ranked.transfer));
+        self.raise_rest(now);
         let range = ranked.transfer.range.clone();
         if range.end - range.start > max_bytes {
-            self.granted.push(ranked.with_range(range.start + max_bytes..range.end));
+            let rest = ranked.with_range(range.start + max_bytes..range.end);
+            let scored_bytes = continued.map_or(ranked.get_link_bytes(), |(_, scored_bytes)| scored_bytes);
+            self.rest = DeliveryKey::new(&rest.transfer).map(|key| (key, scored_bytes));
+            self.granted.push(rest);
             ranked.transfer.range.end = range.start + max_bytes;
         }
         Some(self.start_transfer(ranked.transfer))
+    }
+
+    pub fn has_rest(&self) -> bool {
+        self.rest.is_some()
+    }
+
+    /// Scores the rest of an interrupted delivery by its own bytes, which now bring all of the gain. Until the interruption its
+    /// score stays, or each range would start at once to lend the previous one its turn.
+    pub fn raise_rest(&mut self, now: Timestamp) {
+        let Some((key, scored_bytes)) = self.rest.take() else { return };
+        let Some(rest) = self.remove_granted(key) else { return };
+        let factor = scored_bytes as f32 / rest.get_link_bytes() as f32;
+        let raised = rest.with_score(factor * rest.transfer.priority.score, now);
+        self.granted.push(Ranked { own_score: factor * rest.own_score, ..raised });
     }
 
     fn start_transfer(&mut self, transfer: Transfer) -> Transfer {

@@ -7,15 +7,17 @@
 use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::chunk::get_table_bytes;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::message::{Message, Offer, OfferStatus, ProtocolError, Reply};
 use cairn_model::record_body::Demand;
 use cairn_model::transfer::{Priority, TransferClass};
+use rustc_hash::FxHashMap;
 
 use super::budget::LinkBudget;
 use super::candidate::TransferCandidate;
 use super::plan_timer::PlanTimer;
-use super::queue::{DeliveryKey, SendQueue};
+use super::queue::{DeliveryKey, SendQueue, is_revisable};
 use super::resends::Resends;
 use crate::contacts::get_link_bytes;
 use crate::context::Context;
@@ -52,6 +54,11 @@ const MAX_HEADER_MESSAGE_BYTES: usize = 256 << 10;
 const RETAINED_MESSAGE_CAPACITY: usize = 32;
 /// A plan with this share of the link's volume has probably left out further candidates.
 const FULL_PLAN_SHARE: f64 = 0.9;
+
+/// Returns the link bytes of `transfer` with the hashes of its payload's chunks, which the frame of each range repeats.
+fn compute_framed_bytes(transfer: &Transfer) -> u64 {
+    get_link_bytes(transfer.range.len() as u32) + get_table_bytes(transfer.item.size_bytes) as u64
+}
 
 pub struct LinkScheduler {
     peer: NodeId,
@@ -256,6 +263,16 @@ impl LinkScheduler {
         self.plan_timer.start_plan(now, generation)
     }
 
+    /// Replaces the deliveries that nobody has named and that have not begun with `plan`. Those in both keep their grants.
+    pub fn revise_plan(&mut self, mut plan: Vec<TransferCandidate>, now: Timestamp) {
+        self.withdraw(now, is_revisable);
+        let mut scores = FxHashMap::from_iter(plan.iter().map(|planned| (planned.item.alias, planned.priority.score)));
+        self.queue.revise_grants(|alias| scores.remove(&alias));
+        plan.retain(|planned| scores.contains_key(&planned.item.alias));
+        self.has_unranked = true;
+        self.submit(plan, now, Some(now));
+    }
+
     pub fn record_held(&mut self, alias: Alias) {
         self.holdings.insert(alias);
     }
@@ -351,6 +368,11 @@ impl LinkScheduler {
         (!self.has_unsent_headers).then_some(limit_bytes.clamp(1, MAX_HEADER_MESSAGE_BYTES))
     }
 
+    /// Notes a message of the exchange of headers, which bypasses [`Self::send_message`].
+    pub fn record_header_bytes(&mut self, size_bytes: u64) {
+        self.budget.record_messages(size_bytes);
+    }
+
     pub fn set_unsent_headers(&mut self, has_unsent_headers: bool) {
         self.has_unsent_headers = has_unsent_headers;
     }
@@ -414,18 +436,24 @@ impl LinkScheduler {
 
     /// Returns up to `max_bytes` of the transfer that [`Self::prune_grants`] has found.
     pub fn start_on_beam(&mut self, now: Timestamp, unsent_bytes: u64, max_bytes: u32) -> Option<Transfer> {
-        let transfer = self.queue.pop_prefix(max_bytes)?;
+        let transfer = self.queue.pop_prefix(now, max_bytes)?;
         self.has_sent_payload = true;
-        self.budget.record_beam_transfer(now, unsent_bytes, get_link_bytes(transfer.range.len() as u32), false);
+        self.budget.record_beam_transfer(now, unsent_bytes, compute_framed_bytes(&transfer), false);
         Some(transfer)
+    }
+
+    /// See [`SendQueue::raise_rest`].
+    pub fn raise_rest(&mut self, now: Timestamp) {
+        self.queue.raise_rest(now);
     }
 
     /// Returns the granted delivery `key`, for a multicast that is expected to take `redundancy_factor` times its size.
     pub fn start_multicast(&mut self, now: Timestamp, key: DeliveryKey, redundancy_factor: f32) -> Option<Transfer> {
-        let link_bytes = (get_link_bytes(key.get_bytes()) as f32 * redundancy_factor) as u64;
+        let transfer = self.queue.pop_delivery(key)?;
+        let link_bytes = (compute_framed_bytes(&transfer) as f32 * redundancy_factor) as u64;
         let unsent_bytes = ((self.budget.drained_at() - now).max(0) as f64 * self.budget.get_rate()) as u64;
         self.budget.record_beam_transfer(now, unsent_bytes, link_bytes, true);
-        self.queue.pop_delivery(key)
+        Some(transfer)
     }
 
     /// See [`SendQueue::set_joint_scores`]. Offers then run far enough ahead for multicasts at `beam_rate`.
@@ -570,6 +598,7 @@ impl LinkScheduler {
             self.is_driver_waiting = false;
             actions.push(Action::TransfersReady { peer: self.peer });
         }
+        self.budget.record_messages(self.message_bytes);
         std::mem::take(&mut self.message_bytes)
     }
 }

@@ -50,6 +50,14 @@ pub struct Selected<'a> {
     pub receivers: SmallVec<[u32; 4]>,
 }
 
+/// A choice that has left the heap.
+pub(super) struct Step {
+    pub index: usize,
+    pub score: f32,
+    /// The positive gain of each receiver that has the budget for it.
+    pub gains: SmallVec<[(u32, f32); 8]>,
+}
+
 pub struct GreedyOrder<'a> {
     config: &'a NodeConfig,
     ranks_by_marginal_gain: bool,
@@ -130,8 +138,29 @@ impl<'a> GreedyOrder<'a> {
         to_score(gain, choice.size_bytes) / if choice.is_on_carrier { CARRIED_COST } else { 1.0 }
     }
 
-    fn assign_choice(&mut self, index: usize, receivers: &[u32]) {
-        let choice = &self.choices[index];
+    /// Removes the choice for which `compute_score(self, choice, gains)` is highest. That may not exceed the score of the gains' sum.
+    pub(super) fn pop_choice(
+        &mut self,
+        compute_score: impl Fn(&Self, &Choice<'a>, &[(u32, f32)]) -> f32,
+    ) -> Option<Step> {
+        let mut heap = std::mem::take(&mut self.heap);
+        let evaluate = |entry: u64| {
+            let index = !entry as u32;
+            let choice = &self.choices[index as usize];
+            if !choice.is_on_carrier && get_link_bytes(choice.size_bytes) > self.shared_budget_bytes {
+                return None;
+            }
+            let gains: SmallVec<_> = self.iter_gains(choice).collect();
+            (!gains.is_empty()).then(|| (to_heap_entry(compute_score(self, choice, &gains), index), gains))
+        };
+        let (entry, gains) = heap.pop_evaluated(evaluate, |entry, next| entry >> 32 < next >> 32)?;
+        self.heap = heap;
+        Some(Step { index: !(entry as u32) as usize, score: f32::from_bits((entry >> 32) as u32), gains })
+    }
+
+    /// Gives the choice of `step` to `receivers`. For its other receivers, it competes again.
+    pub(super) fn assign_choice(&mut self, step: &Step, receivers: &[u32]) {
+        let choice = &self.choices[step.index];
         for receiver in receivers {
             self.receiver_budgets[*receiver as usize] -= get_link_bytes(choice.size_bytes);
         }
@@ -143,6 +172,9 @@ impl<'a> GreedyOrder<'a> {
                 *level = choice.level.max(*level);
             }
         }
+        if receivers.len() < step.gains.len() {
+            self.heap.push(to_heap_entry(step.score, step.index as u32));
+        }
     }
 }
 
@@ -150,43 +182,21 @@ impl<'a> Iterator for GreedyOrder<'a> {
     type Item = Selected<'a>;
 
     fn next(&mut self) -> Option<Selected<'a>> {
-        let mut heap = std::mem::take(&mut self.heap);
-        let evaluate = |entry: u64| {
-            let index = !entry as u32;
-            let choice = &self.choices[index as usize];
-            if !choice.is_on_carrier && get_link_bytes(choice.size_bytes) > self.shared_budget_bytes {
-                return None;
-            }
-            let gains: SmallVec<[(u32, f32); 8]> = self.iter_gains(choice).collect();
-            let best_gain = gains.iter().map(|(_, gain)| *gain).reduce(f32::max)?;
-            let gain = gains.iter().map(|(_, gain)| gain).sum();
-            Some((to_heap_entry(self.compute_score(choice, gain), index), (gains, best_gain, gain)))
-        };
-        let (entry, (gains, best_gain, gain)) = heap.pop_evaluated(evaluate, |entry, next| entry >> 32 < next >> 32)?;
-        self.heap = heap;
-        let index = !entry as u32;
-        let score = f32::from_bits((entry >> 32) as u32);
-        let Choice { size_bytes, candidate, is_on_carrier, .. } = self.choices[index as usize];
+        let sum_gains = |gains: &[(u32, f32)]| gains.iter().map(|(_, gain)| gain).sum();
+        let step = self.pop_choice(|order, choice, gains| order.compute_score(choice, sum_gains(gains)))?;
+        let Choice { size_bytes, candidate, alias, is_on_carrier, .. } = self.choices[step.index];
         let needs_transfer = !is_on_carrier;
         // A receiver with a small share of the gain may have better uses for its budget, so for that receiver the
         // item competes again, now as one that the carrier holds.
+        let best_gain = step.gains.iter().map(|(_, gain)| *gain).fold(0.0, f32::max);
         let receivers: SmallVec<_> =
-            gains.iter().filter(|(_, gain)| *gain >= best_gain * 0.5).map(|(receiver, _)| *receiver).collect();
-        self.assign_choice(index as usize, &receivers);
+            step.gains.iter().filter(|(_, gain)| *gain >= best_gain * 0.5).map(|(receiver, _)| *receiver).collect();
+        self.assign_choice(&step, &receivers);
         if needs_transfer {
             self.shared_budget_bytes -= get_link_bytes(size_bytes);
-            self.choices[index as usize].is_on_carrier = true;
+            self.choices[step.index].is_on_carrier = true;
         }
-        if receivers.len() < gains.len() {
-            self.heap.push(to_heap_entry(score, index));
-        }
-        Some(Selected {
-            item: &candidate.item,
-            alias: self.choices[index as usize].alias,
-            gain,
-            score,
-            needs_transfer,
-            receivers,
-        })
+        let (gain, score) = (sum_gains(&step.gains), step.score);
+        Some(Selected { item: &candidate.item, alias, gain, score, needs_transfer, receivers })
     }
 }

@@ -9,6 +9,7 @@ pub mod flood;
 pub mod greedy;
 pub mod holdings;
 pub mod index;
+pub mod joint;
 pub mod level;
 pub mod need;
 pub mod neighbors;

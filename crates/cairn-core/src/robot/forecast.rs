@@ -15,6 +15,7 @@ use super::requests::{build_header_interest, encode_payload_request, list_occupi
 use crate::context::Context;
 use crate::driver::{Intent, Leg};
 use crate::intents::Intents;
+use crate::link::connection::Link;
 use crate::planner::demand::Target;
 use crate::planner::fitting::{ForecastLimits, fit_forecast};
 use crate::planner::prediction::DeclaredEntry;
@@ -44,13 +45,33 @@ const SCARCE_DELAY_EXPONENT: f32 = 0.7;
 const VALUE_EXPONENT: f32 = 0.7;
 /// With ample downloads, later entries count this many times: most of what they need is on a single satellite.
 const AMPLE_LATER_FACTOR: f32 = 1.5;
+/// On a crowded beam they count less, because their payloads displace those of other robots' next entries.
+const SHARED_LATER_FACTOR: f32 = 0.6;
 
 /// Whether a robot can take all that a pass offers.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Downloads {
     Ample,
+    /// It could, but the robots under the satellite's beam together cannot.
+    Shared,
     /// A budget or a half-duplex link limits them.
     Scarce,
+}
+
+impl Downloads {
+    /// Returns how the downloads are limited on `link`, for a robot with or without a download budget.
+    pub fn for_link(context: &Context, link: &Link, has_budget: bool) -> Self {
+        let plan = &context.config.plan;
+        let demanded_bps =
+            8000.0 * link.budget().get_published_rate() * f64::from(plan.get_beam_robot_count(link.peer()));
+        if has_budget || link.budget().is_half_duplex() {
+            Self::Scarce
+        } else if plan.get_beam(link.peer()).is_some_and(|beam| (beam.down_bps as f64) < demanded_bps) {
+            Self::Shared
+        } else {
+            Self::Ample
+        }
+    }
 }
 
 /// Returns the regions that this robot may enter, weightiest first.
@@ -93,6 +114,7 @@ pub fn list_targets(services: &Services, intents: &Intents, downloads: Downloads
             for Target { area, timing, .. } in &mut targets {
                 match downloads {
                     Downloads::Ample => timing.later_rate_per_hour *= AMPLE_LATER_FACTOR,
+                    Downloads::Shared => timing.later_rate_per_hour *= SHARED_LATER_FACTOR,
                     Downloads::Scarce => {
                         let exponent = SCARCE_DELAY_EXPONENT * predictor.compute_timing_confidence(fleet, *area);
                         timing.probability /= (1.0 + timing.delay_s / PASS_RESUPPLY_S).powf(exponent)

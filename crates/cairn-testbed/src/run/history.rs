@@ -17,7 +17,7 @@ use cairn_model::transfer::TransferClass;
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
-use super::beam_order::BeamOrder;
+use super::beam_order::{BeamOrder, LinkLoad};
 use super::header_log::{HeaderArrival, HeaderLog};
 use super::loads::ArrivalLog;
 use super::packed_log::{PackedLog, SpillFile};
@@ -288,6 +288,14 @@ impl NodeRecorder {
     /// link of each receiver, through [`Self::record_wire_bytes`].
     pub fn record_beam_bytes(&mut self, time_s: f64, wire_bytes: f64) {
         *self.beam_bytes.entry((time_s / BEAM_PERIOD_S) as u32).or_default() += wire_bytes;
+    }
+
+    /// Records the contact and the load of each link of this satellite's beam that had bytes to send in `period_s`. Optional,
+    /// and in order with the departures: without it, the order of the beam rests on an estimate of when links were busy.
+    pub fn record_beam_tick(&mut self, period_s: Range<f64>, loads: impl Iterator<Item = (u32, LinkLoad)>) {
+        if let Some(order) = &mut self.beam_order {
+            order.add_tick(period_s, loads);
+        }
     }
 
     /// Records the region and probability of each target of a forecast that this robot published, in time order.

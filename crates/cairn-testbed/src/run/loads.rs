@@ -298,6 +298,8 @@ impl<'a> ObservationHistory<'a> {
         let faults = self.facts.availability.iter_link_faults(contact);
         let factors = faults.filter(|(period, factor)| period.contains(&end.to_seconds()) && *factor > 0.0);
         let rate_bps = contact.get_rate_bps(hop.sender) as f64 * factors.map(|(_, factor)| factor).product::<f64>();
+        let beam = self.facts.scenario.find_beam(hop.sender, contact.get_peer(hop.sender));
+        let rate_bps = beam.map_or(rate_bps, |beam| rate_bps.min(beam.down_bps as f64));
         let duration_ms =
             (8000.0 * size_bytes / (rate_bps * OFFERED_SHARE * PAYLOAD_SHARE * f64::from(1.0 - contact.loss))) as u32;
         Time(end.0.saturating_sub(duration_ms)).max(Time::from_seconds(contact.start_s)).min(end)

@@ -36,6 +36,7 @@ use cairn_model::fleet::NodeId;
 use serde::{Deserialize, Serialize};
 
 pub use analysis::{Analysis, Cause, HeaderAnalysis, NoticeGroup, RecallAnalysis, StoreFill};
+pub use beam_order::LinkLoad;
 pub use beam_usage::{BEAM_PERIOD_S, BeamUsage};
 pub use files::check_output_directory;
 pub(crate) use files::read_report;

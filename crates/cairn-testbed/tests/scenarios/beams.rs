@@ -2,7 +2,7 @@
 
 use cairn_model::plan::Beam;
 use cairn_model::transfer::{Priority, TransferClass};
-use cairn_testbed::run::{Arrival, Departure, History, Report, Run, RunSettings};
+use cairn_testbed::run::{Arrival, Departure, History, LinkLoad, Report, Run, RunSettings};
 
 use crate::fixture::*;
 
@@ -109,6 +109,36 @@ fn order_applies_across_the_links_of_a_beam() {
             let departure =
                 Departure { priority, ranked_s, size_bytes, ..create_departure(time_s, contact, index % 2) };
             builder.get_recorder(RELAY).record_departure(departure);
+        }
+        builder.assert_violations(expected);
+    }
+}
+
+#[test]
+fn measured_link_is_excused_while_it_is_full_and_never_while_it_is_idle() {
+    let out_of_order = &["sent out of order on the beam"][..];
+    // `rover` gets `first_bytes` at 611 s, and a payload of score 2 at 650 s. The estimate allows 40 s for 2 MB.
+    for (is_half_duplex, first_bytes, load, loaded_until_s, expected) in [
+        (false, 2_000_000, LinkLoad::Full, 629.0, out_of_order),
+        (false, 2_000_000, LinkLoad::Waiting, 649.0, &[][..]),
+        (false, 60_000, LinkLoad::Waiting, 649.0, out_of_order),
+        (false, 60_000, LinkLoad::Full, 649.0, &[]),
+        (true, 60_000, LinkLoad::Waiting, 649.0, &[]),
+        (true, 2_000_000, LinkLoad::Full, 629.0, out_of_order),
+    ] {
+        let mut builder = build_history(false, "");
+        builder.scenario.contacts[RELAY_ROVER as usize].is_half_duplex = is_half_duplex;
+        builder.history = History::new(&builder.scenario, builder.history.settings.clone());
+        let to_scout = (1..20).map(|index| (RELAY_SCOUT, 610.0 + 2.0 * f64::from(index), 1.0, 250_000));
+        let departures = [(RELAY_ROVER, 611.0, 9.0, first_bytes)].into_iter().chain(to_scout);
+        for (index, (contact, time_s, score, size_bytes)) in
+            (0..).zip(departures.chain([(RELAY_ROVER, 650.0, 2.0, 1000)]))
+        {
+            let (priority, recorder) = (Priority::new(TransferClass::Delivery, score), builder.get_recorder(RELAY));
+            let departure = create_departure(time_s, contact, index % 2);
+            recorder.record_departure(Departure { priority, ranked_s: 605.0, size_bytes, ..departure });
+            let loads = (time_s < loaded_until_s).then_some((RELAY_ROVER, load));
+            recorder.record_beam_tick(time_s..time_s + 2.0, loads.into_iter());
         }
         builder.assert_violations(expected);
     }

@@ -4,6 +4,7 @@
 //! and at 1,520 s from `south`. So it is due at 1,922 s if the first route had room, and otherwise at 2,520 s.
 
 use cairn_model::fleet::NodeId;
+use cairn_model::plan::Beam;
 use cairn_model::storage::StorageClass;
 use cairn_model::transfer::TransferClass;
 use cairn_testbed::check::{
@@ -87,6 +88,31 @@ fn contact_offers_85_percent_net_of_headers_and_loss() {
         let row = format!("relay,rover,{link}");
         let edit = ("contacts.csv", "relay,rover,1000000,1000000,full,5,0", row.as_str());
         assert_eq!(count_late(build_history(&[edit]), 2400.0), [0, expected_count], "{link}");
+    }
+}
+
+#[test]
+fn beam_offers_one_contact_all_that_the_first_copies_on_its_others_leave() {
+    let edits = [
+        LARGE_SECOND,
+        ("nodes.csv", "", "mule,robot,60000000"),
+        (
+            "contacts.csv",
+            "900,1100,",
+            "600,700,relay,mule,1000000,1,full,5,0\n900,1000,mule,island,1000000,1,full,5,0\n900,1100,",
+        ),
+    ];
+    for (down_bps, has_first_copy, expected_count) in
+        [(24_600, false, 1), (24_400, false, 0), (1_000_000, true, 0), (1_200_000, true, 1)]
+    {
+        let mut builder = build_history(&edits);
+        builder.scenario.beams.insert(RELAY, Beam { down_bps, is_multicast: false });
+        if has_first_copy {
+            save_observation(&mut builder, 1);
+            send_second(&mut builder, 699.0, RELAY_ROVER + 1, RELAY, 0);
+            send_second(&mut builder, 990.0, RELAY_ROVER + 2, NodeId(ISLAND.0 + 1), 0);
+        }
+        assert_eq!(count_late(builder, 2400.0), [0, expected_count], "down_bps {down_bps}");
     }
 }
 

@@ -2,12 +2,13 @@
 
 mod multicast;
 
-use cairn_core::config::Policy;
-use cairn_model::fleet::NodeId;
+use cairn_core::config::{Policy, Tuning};
+use cairn_model::fleet::{Area, NodeId};
 use cairn_model::plan::Beam;
 use cairn_testbed::run::LinkRow;
 use cairn_testbed::scenario::{ContactRow, FaultKind, NodeRow, Notice, Scenario, Visit};
 use cairn_testbed::simulator::{Simulation, SimulationOptions, simulate_scenario};
+use geo::Rect;
 
 use crate::fixture::*;
 
@@ -37,6 +38,14 @@ fn build_crowd(probabilities: &[f64], size_bytes: u32, beam: Beam) -> Scenario {
 
 fn create_unicast_beam(down_bps: u64) -> Beam {
     Beam { down_bps, is_multicast: false }
+}
+
+/// Gives the western 30 payloads to area 0, and the others to area 1.
+fn split_area(scenario: &mut Scenario) {
+    let create_area = |(name, west, east): (&str, f64, f64)| {
+        Area::new(name.into(), Rect::new((west, 70.0), (east, 70.05)).to_polygon().into(), RESOLUTION)
+    };
+    scenario.areas = [("west", 20.0, 20.066), ("east", 20.066, 20.14)].map(create_area).into();
 }
 
 fn list_downlinks(simulation: &Simulation, rover_count: usize) -> Vec<LinkRow> {
@@ -81,4 +90,22 @@ fn slow_and_failed_links_with_the_highest_scores_leave_the_beam_busy() {
     let simulation = simulate_valid(&scenario);
     assert_within(compute_payload_share(&scenario, &simulation, 4), 0.88..0.96);
     assert!(list_downlinks(&simulation, 1)[0].new_payload_bytes >= 1_000_000);
+}
+
+#[test]
+fn declared_payload_passes_a_long_one_that_a_slow_link_has_begun() {
+    // The western payload would take the link for 40 s. The eastern area is declared at 620 s.
+    let mut scenario = build_crowd(&[0.1], 2_900_000, create_unicast_beam(8_200_000));
+    split_area(&mut scenario);
+    scenario.observations = vec![build_observation(0, 2_900_000), build_observation(9, 100_000)];
+    let notice = Some(Notice { declared_s: 620.0, expected_s: 880.0, probability: None });
+    scenario.visits.push(Visit { area: 1, notice, ..scenario.visits[0] });
+    let slow = FaultKind::LinkSlow { peer: Some(SATELLITE), rate_factor: 0.3 };
+    let scenario = add_fault(scenario, get_rover(0), 600.0..700.0, slow);
+    let tuning = Tuning { predicted_area_count: 0, ..Tuning::default() };
+    let options = SimulationOptions { tuning, is_traced: true, ..Default::default() };
+    let arrivals = list_arrivals(&simulate_scenario(&scenario, &options).unwrap(), DOWNLOAD, SATELLITE);
+    let get_end_s = |observation| arrivals.iter().rfind(|arrival| arrival.observation == observation).unwrap().end_s;
+    assert_within(get_end_s(1), 620.0..625.0);
+    assert_within(get_end_s(0), 640.0..646.0);
 }

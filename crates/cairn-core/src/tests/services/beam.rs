@@ -147,3 +147,25 @@ fn grant_outside_the_group_lasts_a_pass_so_that_a_budget_is_charged_once() {
         assert!(!flush_messages(link, fixture.context.now).iter().any(|sent| matches!(sent, Message::Cancel(_))));
     }
 }
+
+#[test]
+fn first_payload_after_an_idle_period_is_multicast_to_all_that_have_granted_it() {
+    let mut fixture = Fixture::new([1.0; 3]);
+    assert!(fixture.poll_beam(&[]).is_empty());
+    (0..3).for_each(|index| fixture.grant_transfer(index, 1, TransferClass::Delivery, 2.0));
+    let started = fixture.poll_beam(&[]);
+    assert!(started.len() == 3 && started.iter().all(|other| other.turn == started[0].turn), "{started:?}");
+}
+
+#[test]
+fn lower_transfer_waits_for_the_reply_to_a_higher_offer_until_that_is_overdue() {
+    let mut fixture = Fixture::new([0.0; 3]);
+    let candidate = TransferCandidate::new(&create_item(1), Priority::new(TransferClass::Delivery, 2.0));
+    fixture.links[ROBOTS[0]].scheduler_mut().submit([candidate], fixture.context.now, None);
+    fixture.context.now += 5000;
+    flush_messages(&mut fixture.links[ROBOTS[0]], fixture.context.now);
+    fixture.grant_transfer(1, 2, TransferClass::Delivery, 1.0);
+    assert!(fixture.poll_beam(&[]).is_empty());
+    fixture.context.now += 1500;
+    assert_eq!(fixture.poll_beam(&[]).len(), 1);
+}

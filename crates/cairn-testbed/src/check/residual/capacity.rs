@@ -4,7 +4,7 @@
 //! captured up to that time, and custody.
 //!
 //! After its first 20 s, a contact offers 0.85 of its rate, less packet headers and loss. The two directions of a
-//! half-duplex contact share that. A node offers its quota, less the reserve for its index.
+//! half-duplex contact share that. A beam offers the same share of its rate, less the loads of all its links. A node offers its quota, less the reserve for its index.
 //!
 //! Loads are summed per hundredth of a cycle. A transfer's real start decides whether it counts, and its bytes fill
 //! what the contact offers back from its end. A hop must fit in one contact, unless the payload exceeds an eighth of
@@ -12,7 +12,7 @@
 //! order of deadline. A route that shows a violation keeps its bytes reserved, so that no capacity counts twice. The
 //! report names that route.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use cairn_model::fleet::NodeId;
 use cairn_model::item::CHUNK_BYTES;
@@ -57,7 +57,7 @@ impl Usage {
     }
 }
 
-/// One direction of a full-duplex contact, or both of a half-duplex one.
+/// One direction of a full-duplex contact, both of a half-duplex one, or a beam.
 struct Channel {
     first_interval: usize,
     by_interval: Vec<Usage>,
@@ -65,9 +65,18 @@ struct Channel {
 }
 
 impl Channel {
+    fn new(intervals: RangeInclusive<usize>) -> Self {
+        let first_interval = *intervals.start();
+        Self { first_interval, by_interval: intervals.map(|_| Usage::default()).collect(), overall: Usage::default() }
+    }
+
+    fn get_used_ms(&self, interval: usize, capture_limit: Time) -> f64 {
+        self.by_interval[interval - self.first_interval].get_used_ms(capture_limit)
+    }
+
     /// `pieces` are those of one offer in `interval`.
     fn compute_free_share(&self, interval: usize, pieces: &[Piece], capture_limit: Time) -> f64 {
-        1.0 - self.by_interval[interval - self.first_interval].get_used_ms(capture_limit) / sum_air_time_ms(pieces)
+        1.0 - self.get_used_ms(interval, capture_limit) / sum_air_time_ms(pieces)
     }
 }
 
@@ -83,11 +92,20 @@ pub struct Link {
     pub receiver: NodeId,
     pub period: Range<i64>,
     channel_index: usize,
+    /// The index of the channel of its beam, and the air time that it takes there per millisecond of its own.
+    beam: Option<(usize, f64)>,
     bytes_per_ms: f64,
     /// By `Schedule as usize`.
     offers: [Offer; 2],
     /// The index of the first link in the same direction between the same nodes that starts after this one has ended.
     next_index: Option<usize>,
+}
+
+impl Link {
+    /// Returns the index of each channel that the link uses, with the factor on its air time.
+    fn iter_channels(&self) -> impl Iterator<Item = (usize, f64)> + use<> {
+        [(self.channel_index, 1.0)].into_iter().chain(self.beam)
+    }
 }
 
 struct Store {
@@ -106,6 +124,7 @@ pub struct ResidualCapacity {
     cycle_ms: i64,
     /// Those of contact `index` are at `2 * index`, from `node_a`, and at `2 * index + 1`.
     links: Vec<Link>,
+    /// Those of the beams come first, in the order of [`Scenario::beams`].
     channels: Vec<Channel>,
     /// By sender and then by start: the indexes of the links that last up to a cycle, and of the longer ones.
     short_links: Vec<Vec<usize>>,
@@ -136,8 +155,9 @@ impl ResidualCapacity {
             long_links: vec![Vec::new(); scenario.nodes.len()],
             stores: stores.collect(),
         };
+        capacity.channels = scenario.beams.iter().map(|_| Channel::new(0..=capacity.interval_count - 1)).collect();
         for contact in &scenario.contacts {
-            capacity.add_contact(availability, contact, scenario.settings.duration_s);
+            capacity.add_contact(scenario, availability, contact);
         }
         capacity.chain_links();
         loads.iter().for_each(|load| capacity.add_load(scenario, load));
@@ -151,15 +171,16 @@ impl ResidualCapacity {
         capacity
     }
 
-    fn add_contact(&mut self, availability: &Availability<'_>, contact: &ContactRow, duration_s: f64) {
+    fn add_contact(&mut self, scenario: &Scenario, availability: &Availability<'_>, contact: &ContactRow) {
+        let duration_s = scenario.settings.duration_s;
         let period_s = contact.start_s.clamp(0.0, duration_s)..contact.end_s.clamp(0.0, duration_s);
         let period = to_ms(period_s.start)..to_ms(period_s.end);
         for sender in [contact.node_a, contact.node_b] {
             if sender == contact.node_a || !contact.is_half_duplex {
-                let first_interval = self.to_interval(period.start);
-                let by_interval = vec![Usage::default(); self.to_interval(period.end) + 1 - first_interval];
-                self.channels.push(Channel { first_interval, by_interval, overall: Usage::default() });
+                self.channels.push(Channel::new(self.to_interval(period.start)..=self.to_interval(period.end)));
             }
+            let rate_bps = contact.get_rate_bps(sender) as f64;
+            let beam = scenario.find_beam(sender, contact.get_peer(sender));
             let slowdowns: Vec<_> = availability.iter_link_faults(contact).collect();
             let published = self.build_offer(std::slice::from_ref(&period_s), &[]);
             let working = self.build_offer(&availability.list_usable_periods(contact, sender), &slowdowns);
@@ -170,9 +191,8 @@ impl ResidualCapacity {
                 receiver: contact.get_peer(sender),
                 period: period.clone(),
                 channel_index: self.channels.len() - 1,
-                bytes_per_ms: availability.get_assured_rate_bps(contact, sender) as f64 / 8000.0
-                    * PAYLOAD_SHARE
-                    * f64::from(1.0 - contact.loss),
+                beam: beam.map(|beam| (scenario.beams.range(..sender).count(), rate_bps / beam.down_bps as f64)),
+                bytes_per_ms: rate_bps / 8000.0 * PAYLOAD_SHARE * f64::from(1.0 - contact.loss),
                 offers: [published, working],
                 next_index: None,
             });
@@ -225,13 +245,15 @@ impl ResidualCapacity {
         let Some(contact) = load.key.contact else { return self.stores[load.key.node.index()].changes.push(*load) };
         let is_backward = load.key.node == scenario.contacts[contact as usize].node_b;
         let link = &self.links[2 * contact as usize + usize::from(is_backward)];
-        let entry = (load.key.captured, (load.size_bytes as f64 / link.bytes_per_ms) as f32);
         let interval = self.to_interval(load.key.time.0.into());
-        let channel = &mut self.channels[link.channel_index];
-        // The last bytes of a contact can arrive just after its end.
-        let index = interval.saturating_sub(channel.first_interval).min(channel.by_interval.len() - 1);
-        channel.by_interval[index].totals.push(entry);
-        channel.overall.totals.push(entry);
+        for (channel_index, factor) in link.iter_channels() {
+            let entry = (load.key.captured, (factor * load.size_bytes as f64 / link.bytes_per_ms) as f32);
+            let channel = &mut self.channels[channel_index];
+            // The last bytes of a contact can arrive just after its end.
+            let index = interval.saturating_sub(channel.first_interval).min(channel.by_interval.len() - 1);
+            channel.by_interval[index].totals.push(entry);
+            channel.overall.totals.push(entry);
+        }
     }
 
     pub fn to_interval(&self, time_ms: i64) -> usize {
@@ -301,7 +323,9 @@ impl ResidualCapacity {
     ) -> Option<i64> {
         let (offer, channel) = (&link.offers[request.schedule as usize], &self.channels[link.channel_index]);
         let mut needed_ms = request.link_bytes / link.bytes_per_ms;
-        if needed_ms > offer.air_time_ms - channel.overall.get_used_ms(request.capture_limit) {
+        if needed_ms > offer.air_time_ms - channel.overall.get_used_ms(request.capture_limit)
+            || needed_ms > self.compute_beam_air_time_ms(link, &offer.pieces, request.capture_limit)
+        {
             return None;
         }
         let get_interval = |piece: &Piece| self.to_interval(piece.period.start);
@@ -311,7 +335,9 @@ impl ResidualCapacity {
                 break;
             }
             let interval = get_interval(&pieces[0]);
-            let free_share = channel.compute_free_share(interval, pieces, request.capture_limit);
+            let beam_share =
+                self.compute_beam_air_time_ms(link, pieces, request.capture_limit) / sum_air_time_ms(pieces);
+            let free_share = channel.compute_free_share(interval, pieces, request.capture_limit).min(beam_share);
             for piece in pieces.iter().filter(|piece| free_share > 0.0 && piece.period.end > period.start) {
                 let (start_ms, share) = (piece.period.start.max(period.start), piece.share * free_share);
                 let available_ms = (piece.period.end - start_ms) as f64 * share;
@@ -323,6 +349,19 @@ impl ResidualCapacity {
             }
         }
         None
+    }
+
+    /// Returns the air time of `link` for which its beam has room in `pieces`. That is infinite without a beam.
+    fn compute_beam_air_time_ms(&self, link: &Link, pieces: &[Piece], capture_limit: Time) -> f64 {
+        let Some((channel_index, factor)) = link.beam else { return f64::INFINITY };
+        let get_interval = |piece: &Piece| self.to_interval(piece.period.start);
+        let compute_free_ms = |pieces: &[Piece]| {
+            let duration_ms: i64 = pieces.iter().map(|piece| piece.period.end - piece.period.start).sum();
+            let used_ms = self.channels[channel_index].get_used_ms(get_interval(&pieces[0]), capture_limit);
+            OFFERED_SHARE * duration_ms as f64 - used_ms
+        };
+        pieces.chunk_by(|left, right| get_interval(left) == get_interval(right)).map(compute_free_ms).sum::<f64>()
+            / factor
     }
 
     /// Returns the periods in which `link` works and custody leaves it any air time, by time. No request can use others.
@@ -343,7 +382,7 @@ impl ResidualCapacity {
         let mut uses = Vec::new();
         self.find_hop_end(link_index, request, start_ms..i64::MAX, |link, part, period| {
             self.find_transfer_end(link, part, period, |interval, air_time_ms| {
-                uses.push((link.channel_index, interval, air_time_ms))
+                uses.extend(link.iter_channels().map(|(index, factor)| (index, interval, factor * air_time_ms)))
             });
         });
         for (channel_index, interval, air_time_ms) in uses {

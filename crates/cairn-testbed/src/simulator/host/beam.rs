@@ -9,6 +9,7 @@ use cairn_model::plan::Beam;
 
 use super::Host;
 use super::multicast::GroupLane;
+use crate::run::LinkLoad;
 
 /// A power of two, so that ticks end exactly with the periods of `beam_usage.csv`.
 const TICK_S: f64 = 0.0625;
@@ -63,7 +64,7 @@ impl BeamDriver<'_> {
     }
 
     pub fn add_probes(&mut self) {
-        self.group.iter_mut().for_each(GroupLane::add_probes);
+        self.group.iter_mut().for_each(|group| group.add_probes(self.rate));
         self.has_requests |= self.group.is_some();
     }
 
@@ -167,6 +168,10 @@ impl<'a> Host<'a> {
         if unused_bytes < beam_bytes && has_open_link {
             self.recorder.record_beam_bytes(period.start, beam_bytes - unused_bytes);
         }
+        let loads = beam.requests.iter().filter_map(|request| {
+            Some((self.links.get(&request.peer)?.get_connection().contact_index, find_link_load(request)?))
+        });
+        self.recorder.record_beam_tick(period.clone(), loads);
         for request in beam.requests.iter().filter(|request| request.allowed.sum_bytes() > 0.0) {
             match beam.group.as_mut().filter(|_| request.peer == self.id) {
                 Some(group) => self.send_to_group(group, period.clone(), request.allowed),
@@ -174,4 +179,9 @@ impl<'a> Host<'a> {
             }
         }
     }
+}
+
+fn find_link_load(request: &BeamRequest) -> Option<LinkLoad> {
+    let is_full = request.allowed.sum_bytes() + 1.0 > request.capacity_bytes;
+    if is_full { Some(LinkLoad::Full) } else { (request.waiting.payload > 0.0).then_some(LinkLoad::Waiting) }
 }

@@ -220,9 +220,9 @@ impl<'a> Host<'a> {
         for (peer, link) in self.links.iter_mut().filter(|(_, link)| is_working(link)) {
             let share = if budget.is_some_and(|budget| budget.bytes_per_day.is_some()) {
                 link.reception.leave_group()
-            } else if scenario.find_beam(*peer, self.id).is_some_and(|beam| beam.is_multicast) {
+            } else if let Some(beam) = scenario.find_beam(*peer, self.id).filter(|beam| beam.is_multicast) {
                 let probability = link.transmitter.compute_peer_reception_share(now_s - 0.5..now_s);
-                link.reception.add_sample(probability, &mut self.random)
+                link.reception.add_sample(beam.down_bps as f64 / 8.0, probability, &mut self.random)
             } else {
                 None
             };

@@ -1,11 +1,15 @@
-//! The group lane of a beam: one erasure-coded transmission for several robots, each of which loses its own packets.
+//! The group lane of a beam: one transmission for several robots, each of which loses its own packets. It charges the sizes of
+//! the daemon's `link/multicast/`, except for a receiver's request for a repair, and assumes that a robot has the key at once.
 //!
-//! After each round the receivers report how many symbols they lack. Further symbols go to the group while one of them is
-//! expected to help more than one receiver, and the rest over each receiver's own connection. journal/multicast.md specifies it.
+//! A receiver gets the symbols that it lacks over its own connection. With `use_coded_repair`, which the daemon lacks, further symbols
+//! of an ideal erasure code first go to the group, while each is expected to help more than one receiver.
 
 use std::ops::Range;
 
-use cairn_core::beam::{BeamRequest, GroupBacklog, GroupMember, Turn, count_repair_symbols};
+use cairn_core::beam::{
+    BeamRequest, GroupBacklog, GroupMember, MIN_SHARE_CHANGE, PROBE_BYTES, RECEPTION_SAMPLE_COUNT, REPAIR_DELAY_MS,
+    Turn, compute_probe_rate, count_repair_symbols,
+};
 use cairn_core::driver::Transfer;
 use cairn_core::lanes::LaneBytes;
 use cairn_model::fleet::NodeId;
@@ -16,20 +20,12 @@ use super::Host;
 use crate::simulator::connection::Connection;
 use crate::simulator::transmitter::{PACKET_BYTES, SentTransfer};
 
-/// A packet less IP and UDP headers (28), the group's header (16) and the AEAD tag (16).
-const SYMBOL_BYTES: usize = 1440;
+/// A packet less IP and UDP headers (28), the symbol's number (8) and the AEAD tag (16).
+const SYMBOL_BYTES: usize = 1448;
 /// The source symbols, and then repairs.
 const MAX_ROUND_COUNT: u32 = 3;
-/// A receiver reports this long after a round's last packet was due.
-const REPORT_DELAY_S: f64 = 0.05;
 /// The packet that tells one receiver of a transmission on its own connection.
-const NOTICE_BYTES: f64 = 77.0;
-/// Each second has this many empty datagrams, by which robots measure their reception while the group lane is idle.
-const PROBE_COUNT: u64 = 30;
-const PROBE_BYTES: f64 = 60.0;
-/// A robot averages its reception over this many seconds, and reports a change of [`MIN_SHARE_CHANGE`].
-const MAX_SAMPLE_COUNT: f32 = 16.0;
-const MIN_SHARE_CHANGE: f32 = 0.02;
+const NOTICE_BYTES: f64 = 93.0;
 
 struct Receiver<'a> {
     peer: NodeId,
@@ -72,10 +68,11 @@ pub struct ReceptionMeter {
 }
 
 impl ReceptionMeter {
-    /// Adds one second of probes that each arrive with `probability`. Returns the share to report, if it has changed.
-    pub fn add_sample(&mut self, probability: f64, random: &mut impl rand::Rng) -> Option<f32> {
-        self.sample_count = (self.sample_count + 1.0).min(MAX_SAMPLE_COUNT);
-        let sample = draw_received_count(PROBE_COUNT, probability, random) as f32 / PROBE_COUNT as f32;
+    /// Adds one second of the probes of a beam of `bytes_per_s`, which each arrive with `probability`. Returns the share to report, if it has changed.
+    pub fn add_sample(&mut self, bytes_per_s: f64, probability: f64, random: &mut impl rand::Rng) -> Option<f32> {
+        self.sample_count = (self.sample_count + 1.0).min(RECEPTION_SAMPLE_COUNT);
+        let probe_count = compute_probe_rate(bytes_per_s).ceil() as u64;
+        let sample = draw_received_count(probe_count, probability, random) as f32 / probe_count as f32;
         self.share += (sample - self.share) / self.sample_count;
         ((self.share - self.reported_share).abs() >= MIN_SHARE_CHANGE).then(|| {
             self.reported_share = self.share;
@@ -107,8 +104,8 @@ impl<'a> GroupLane<'a> {
         index.map_or(0.0, |index| self.members[index].reception_share.into())
     }
 
-    pub fn add_probes(&mut self) {
-        self.probe_bytes = PROBE_COUNT as f64 * PROBE_BYTES;
+    pub fn add_probes(&mut self, bytes_per_s: f64) {
+        self.probe_bytes = compute_probe_rate(bytes_per_s) * PROBE_BYTES;
     }
 
     pub fn is_empty(&self) -> bool {
@@ -173,7 +170,13 @@ impl<'a> Host<'a> {
         for Transmission { turn, receivers, start_s, .. } in lane.transmissions.extract_if(.., is_due) {
             for Receiver { peer, connection, transfer, missing_count } in receivers {
                 let Some(link) = self.find_link(connection) else { continue };
-                link.transmitter.send_repair(now_s, transfer, turn, start_s, missing_count as usize * SYMBOL_BYTES);
+                link.transmitter.send_repair(
+                    now_s,
+                    transfer,
+                    turn.to_repair(),
+                    start_s,
+                    missing_count as usize * SYMBOL_BYTES,
+                );
                 peers.push(peer);
             }
         }
@@ -231,6 +234,7 @@ impl<'a> Host<'a> {
         let may_repair = transmission.round_count < MAX_ROUND_COUNT && self.environment.options.tuning.use_coded_repair;
         transmission.symbol_count = if may_repair { count_repair_symbols(needs).round() as u64 } else { 0 };
         transmission.unsent_wire_bytes = transmission.symbol_count as f64 * PACKET_BYTES;
-        (transmission.ready_s, transmission.round_start_s) = (period.end + 2.0 * max_delay_s + REPORT_DELAY_S, None);
+        (transmission.ready_s, transmission.round_start_s) =
+            (period.end + 2.0 * max_delay_s + REPAIR_DELAY_MS as f64 / 1e3, None);
     }
 }

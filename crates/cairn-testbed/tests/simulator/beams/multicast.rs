@@ -1,8 +1,6 @@
 //! The same crowd under a beam that can multicast.
 
-use cairn_core::config::Tuning;
-use cairn_model::fleet::Area;
-use geo::Rect;
+use cairn_testbed::scenario::Observation;
 
 use super::*;
 
@@ -17,14 +15,6 @@ fn slow_down(scenario: Scenario, rover_index: usize, rate_factor: f64) -> Scenar
         600.0..700.0,
         FaultKind::LinkSlow { peer: Some(SATELLITE), rate_factor },
     )
-}
-
-/// Gives the western 30 payloads to area 0, and the others to area 1.
-fn split_area(scenario: &mut Scenario) {
-    let create_area = |(name, west, east): (&str, f64, f64)| {
-        Area::new(name.into(), Rect::new((west, 70.0), (east, 70.05)).to_polygon().into(), RESOLUTION)
-    };
-    scenario.areas = [("west", 20.0, 20.066), ("east", 20.066, 20.14)].map(create_area).into();
 }
 
 fn simulate_with_repair(scenario: &Scenario, use_coded_repair: bool) -> Simulation {
@@ -132,4 +122,35 @@ fn popular_payloads_do_not_take_the_volume_that_a_rover_needs_for_its_own() {
     let arrivals = list_arrivals(&simulate_valid(&scenario), DOWNLOAD, SATELLITE);
     let eastern = arrivals.iter().filter(|arrival| arrival.observation % 10 >= 5);
     assert_within(eastern.map(|arrival| arrival.range.len() as f64).sum(), 15e6..25e6);
+}
+
+#[test]
+fn queued_scans_give_way_once_better_ones_of_their_cells_have_arrived() {
+    let mut scenario = build_crowd(&[0.9; 2], 1_000_000, create_multicast_beam(1_500_000));
+    for (index, observation) in scenario.observations.iter_mut().enumerate() {
+        observation.importance = if index < 30 { 0.6 } else { 0.5 };
+    }
+    scenario
+        .observations
+        .extend((0..30).map(|index| Observation { time_s: 400.0, ..build_observation(index, 50_000) }));
+    scenario.contacts.push(build_contact(605.0..700.0, SCOUT, SATELLITE, 20_000_000));
+    let arrivals = list_arrivals(&simulate_valid(&scenario), DOWNLOAD, SATELLITE);
+    let later = arrivals.iter().filter(|arrival| arrival.start_s > 625.0 && arrival.observation < 60);
+    let observations = Vec::from_iter(later.map(|arrival| arrival.observation));
+    assert!(observations.len() >= 8 && observations.iter().all(|observation| *observation >= 30), "{observations:?}");
+}
+
+#[test]
+fn slow_rover_spends_its_link_on_the_repairs_of_its_own_best_payloads() {
+    // Its link carries 7 MB, and a popular payload takes 0.7 MB of them.
+    let mut scenario = build_crowd(&[0.1, 0.9, 0.9, 0.9], 1_000_000, create_multicast_beam(20_000_000));
+    split_area(&mut scenario);
+    let visit = scenario.visits[0];
+    let notice = visit.notice.map(|notice| Notice { probability: Some(0.9), ..notice });
+    scenario.visits.push(Visit { area: 1, notice, entry_s: None, ..visit });
+    // The contact then has the volume for both areas.
+    scenario.observations.retain(|observation| observation.time_s < 16.0);
+    let arrivals = list_arrivals(&simulate_valid(&slow_down(scenario, 0, 0.3)), DOWNLOAD, SATELLITE);
+    let eastern = arrivals.iter().filter(|arrival| arrival.observation % 10 >= 5);
+    assert_within(eastern.map(|arrival| arrival.range.len() as f64).sum(), 5e6..6.1e6);
 }
