@@ -31,6 +31,8 @@ The simulator charges these sizes. It still interrupts a transmission at any pac
 A receiver that has left the group by the time of its part gets an ordinary transfer, and so do all if their shares add up to at most 1. So a network that drops multicast costs the probes, 0.2% of 8.2 Mbit/s.
 If it starts to drop in mid-pass, it costs one more copy of what is sent in the next 4 s.
 
+A repair precedes all transfers that start after its multicast, which would otherwise starve a slow link.
+
 The daemon has no erasure code, because [coded repair did not raise simulated recall](multicast.md#repair).
 
 ## Addresses
@@ -50,18 +52,25 @@ The emulator cannot see who has granted a transmission, so the links' `wire_byte
 
 ## Measurements
 
-One pass over robots that fill their uplinks, at real speed and size and 1% loss, one run each on a machine with a load of 50 on 32 cores:
+One pass over robots that fill their uplinks, at real speed and size and 1% loss, one run per row, on a machine of 32 cores with a load of 50 to 110:
 
 | | Payload per byte of the beam: simulated; real | Beam used | Latest first payload, s |
 | --- | --- | --- | --- |
 | 12 robots, 3 Mbit/s, 20 s | 5.64; 5.37 | 0.96; 0.98 | 0.8; 0.5 |
 | 100 robots, 8.2 Mbit/s, 80 s | 19.8; 20.1 | 1.00; 0.96 | 0.9; 2.6 |
-| The same [by unicast](beam-plan-and-checks.md#the-emulator) | 0.778; 0.789 | 1.00; 0.99 | 1.0; 2.7 |
+| The same again | 19.8; 19.5 | 1.00; 1.00 | 0.9; 2.7 |
+| The same by unicast | 0.774; 0.786 | 1.00; 0.99 | 1.0; 2.8 |
 
-These robots all enter the few valleys of the demo, so they share far more than a fleet does.
+These robots all enter the few valleys of the demo, so they share far more than a fleet does. In the last two rows, with the test profile, the satellite took 0.20 cores and 111 MB
+against 0.21 and 103 by unicast. A robot took 0.02 cores and 63 MB against 0.01 and 49.
+
+A generated fleet of 40 robots, with slow passes, a beam of 1.23 Mbit/s, a quarter of the payload sizes and eight times the speed, got 3.64 payload bytes per byte of the beam, and 0.74 by unicast. The simulator gave 3.24 and 0.73;
+it then charged 30 probes a second, 5% of that beam. A longer run at twelve times the speed, under a load of 128, used only 0.83 of its beams, and 34 first payloads of one pass were late in both directions.
+That pass's uplinks also carried a quarter less, so we blame the host, but did not repeat that run. An independent scorer's audit of its beams and transfers found nothing else.
 
 Between network namespaces on a bridge, IPv4 and IPv6 multicast and IPv4 broadcast each served four robots with one copy, beside a robot that heard nothing and one with a budget or of 0.4.0.
-A stranger answered every datagram with a repeat, a renumbered copy and random bytes, which caused no repair.
+A stranger answered every datagram with a repeat, a renumbered copy and random bytes, and the satellite's bytes left no room for a repair. A satellite of 0.4.0, one that was killed in mid-transfer, a path of 1,280 bytes,
+the address 255.255.255.255 and a link-local IPv6 group were tried once each, and every robot got everything.
 
 **A wrong guess.** The first link tests expected one new payload on an idle beam to be multicast. The core ranks jointly only after a poll has found grants, so the first robots to grant got it by unicast:
 eight robots took 3.5 to 4.5 copies of three payloads.
