@@ -52,7 +52,7 @@ The emulator cannot see who has granted a transmission, so the links' `wire_byte
 
 ## Measurements
 
-One pass over robots that fill their uplinks, at real speed and size and 1% loss, one run per row, on a machine of 32 cores with a load of 50 to 110:
+One pass over robots that fill their uplinks, at real speed and size and 1% loss, one run per row, on a machine of 32 cores with a load of 50 to 145:
 
 | | Payload per byte of the beam: simulated; real | Beam used | Latest first payload, s |
 | --- | --- | --- | --- |
@@ -60,9 +60,12 @@ One pass over robots that fill their uplinks, at real speed and size and 1% loss
 | 100 robots, 8.2 Mbit/s, 80 s | 19.8; 20.1 | 1.00; 0.96 | 0.9; 2.6 |
 | The same again | 19.8; 19.5 | 1.00; 1.00 | 0.9; 2.7 |
 | The same by unicast | 0.774; 0.786 | 1.00; 0.99 | 1.0; 2.8 |
+| 12 robots, once the core planned the members' deliveries together | 6.80; 6.12 | 0.95; 0.98 | 0.8; 0.5 |
+| 100 robots, likewise | 21.3; 21.7 | 0.99; 0.95 | 1.0; 2.7 |
 
-These robots all enter the few valleys of the demo, so they share far more than a fleet does. In the last two rows, with the test profile, the satellite took 0.20 cores and 111 MB
-against 0.21 and 103 by unicast. A robot took 0.02 cores and 63 MB against 0.01 and 49.
+These robots all enter the few valleys of the demo, so they share far more than a fleet does. In the third and fourth row, with the test profile, the satellite took 0.20 cores and 111 MB
+against 0.21 and 103 by unicast. A robot took 0.02 cores and 63 MB against 0.01 and 49. In the last row, the satellite took 0.20 cores and 125 MB.
+We did not find out why two of the three large runs left 4 to 5% of the beam idle.
 
 A generated fleet of 40 robots, with slow passes, a beam of 1.23 Mbit/s, a quarter of the payload sizes and eight times the speed, got 3.64 payload bytes per byte of the beam, and 0.74 by unicast. The simulator gave 3.24 and 0.73;
 it then charged 30 probes a second, 5% of that beam. A longer run at twelve times the speed, under a load of 128, used only 0.83 of its beams, and 34 first payloads of one pass were late in both directions.
@@ -72,5 +75,5 @@ Between network namespaces on a bridge, IPv4 and IPv6 multicast and IPv4 broadca
 A stranger answered every datagram with a repeat, a renumbered copy and random bytes, and the satellite's bytes left no room for a repair. A satellite of 0.4.0, one that was killed in mid-transfer, a path of 1,280 bytes,
 the address 255.255.255.255 and a link-local IPv6 group were tried once each, and every robot got everything.
 
-**A wrong guess.** The first link tests expected one new payload on an idle beam to be multicast. The core ranks jointly only after a poll has found grants, so the first robots to grant got it by unicast:
+**A wrong guess.** The first link tests expected one new payload on an idle beam to be multicast. The core then ranked jointly only after a poll had found grants, so the first robots to grant got it by unicast:
 eight robots took 3.5 to 4.5 copies of three payloads.
