@@ -218,7 +218,7 @@ impl Controller for RateController {
             window.set_in_flight_bytes(in_flight, now);
         }
         if let RateSource::Shared(window) = &mut state.source {
-            window.finish_acknowledgements(in_flight);
+            window.finish_acknowledgements(now, in_flight);
         }
         state.update_excess(now, 0.0);
         self.update_window(&state);

@@ -7,6 +7,7 @@ mod ack_hold;
 mod beacon;
 mod beam;
 mod beam_poller;
+mod buffer_pool;
 mod burst_writer;
 mod congestion;
 mod connection;

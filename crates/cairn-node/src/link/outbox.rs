@@ -21,6 +21,7 @@ use cairn_model::message::{Message, ProtocolError};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
+use super::buffer_pool::{BUFFER_BYTES, BUFFER_POOL};
 use super::connection::ConnectionWaker;
 use super::multicast::Repair;
 
@@ -33,9 +34,7 @@ const FRAME_PREFIX_BYTES: usize = 4;
 /// cause 256 of 1 MiB each.
 const MAX_QUEUED_CONTROL_BYTES: usize = 257 << 20;
 
-/// QUIC frees an allocation only once all of it is acknowledged. A link with under [`MAX_PIECEWISE_RATE`] bytes per real second
-/// has far less than a chunk in flight, so pieces of this size halve its memory.
-const PIECE_BYTES: usize = 8 << 10;
+/// A link with fewer bytes per real second has far less than a chunk in flight, so it queues its chunks in small buffers.
 const MAX_PIECEWISE_RATE: f64 = 1.25e6;
 
 /// What a link on a beam sends on its payload stream.
@@ -238,8 +237,11 @@ impl Outbox {
     /// Queues a `chunk` of a transfer behind its `prefix`, which is the transfer's frame or a marker.
     pub fn push_payload(&self, prefix: Bytes, chunk: Bytes) {
         let (chunk_bytes, is_slow) = (chunk.len(), self.get_link_rate() < MAX_PIECEWISE_RATE);
-        let pieces =
-            if is_slow { chunk.chunks(PIECE_BYTES).map(Bytes::copy_from_slice).collect() } else { vec![chunk] };
+        let pieces = if is_slow {
+            chunk.chunks(BUFFER_BYTES).map(|piece| BUFFER_POOL.copy_bytes(piece)).collect()
+        } else {
+            vec![chunk]
+        };
         let mut state = self.lock_for_push();
         state.first_transfer_bytes.get_or_insert(prefix.len() + 1);
         state.unread_bytes = state.unread_bytes.saturating_sub(chunk_bytes);

@@ -25,6 +25,7 @@ use tokio::sync::mpsc;
 use self::slot::{Slot, Visit};
 use super::beacon::{Beacon, ReceivedBeacon};
 use super::beam::BeamShaper;
+use super::buffer_pool::BUFFER_POOL;
 use super::burst_writer::BurstWriter;
 use super::connection::{Connection, WakeQueue};
 use super::inbox::Inboxes;
@@ -409,6 +410,9 @@ impl PacketLoop {
             self.beam_link_count += usize::from(slot.is_beam_link());
         }
         while self.slots.pop_if(|entry| entry.is_none()).is_some() {}
+        if self.slots.is_empty() {
+            BUFFER_POOL.free_buffers();
+        }
         let buffer_bytes = self.sockets.iter_mut().map(|socket| socket.receive_buffer_bytes).min().unwrap_or(0);
         self.tick = Tick::new(&load, buffer_bytes, self.speed);
         if self.sockets.iter_mut().any(|socket| socket.is_blocked()) { due_at.min(retry_at) } else { due_at }

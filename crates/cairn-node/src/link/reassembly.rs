@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use quinn_proto::{Connection, ReadError, StreamId, VarInt};
 
+use super::connection::Stream;
 use super::profile::LinkProfile;
 
 /// Bounds the bytes that wait behind a gap. It is 14 s of a 150 Mbit/s link.
@@ -86,6 +87,10 @@ pub struct ReceiveWindow {
     /// Bytes per real second: the highest of any period, or the published rate.
     peak_rate: f64,
     window_bytes: f64,
+    /// Whether the reader of payloads has waited for the peer in this period. Otherwise a wider window would only hold a
+    /// longer backlog, and an overloaded node measures long round trips.
+    has_reader_waited: bool,
+    is_reader_waiting: bool,
 }
 
 impl ReceiveWindow {
@@ -97,6 +102,8 @@ impl ReceiveWindow {
             byte_count: 0,
             peak_rate: profile.receive_rate,
             window_bytes: 0.0,
+            has_reader_waited: true,
+            is_reader_waiting: true,
         }
     }
 
@@ -111,7 +118,9 @@ impl ReceiveWindow {
             let rate = std::mem::take(&mut self.byte_count) as f64 / elapsed.as_secs_f64();
             self.measured_since = now;
             self.peak_rate = self.peak_rate.max(rate);
-            self.widen_window(quic, rate);
+            if std::mem::replace(&mut self.has_reader_waited, self.is_reader_waiting) {
+                self.widen_window(quic, rate);
+            }
         }
     }
 
@@ -174,6 +183,10 @@ impl InputStream {
             };
         }
         let has_new_window = chunks.finalize().should_transmit();
+        if self.id.index() == Stream::Payload as u64 {
+            window.is_reader_waiting = !self.is_read_finished();
+            window.has_reader_waited |= window.is_reader_waiting;
+        }
         window.record_bytes(quic, taken_bytes, now);
         has_new_window
     }

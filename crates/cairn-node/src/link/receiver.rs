@@ -22,11 +22,12 @@ use cairn_model::message::{MAX_MESSAGE_BYTES, Message};
 use cairn_store::{ReceptionWriter, StoreError, StoredPayload};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
+use super::buffer_pool::BUFFER_POOL;
 use super::connection::{Connection, Stream};
 use super::multicast::{GroupInput, REPAIR_FORMAT, ReceivedRange, is_group_message, read_repair};
 use super::outbox::{FRAGMENT_FLAG, LAST_FRAGMENT_FLAG};
 use super::profile::scale_duration;
-use super::store_queue::MAX_BATCHED_RATE;
+use super::store_queue::{Access, MAX_BATCHED_RATE};
 use super::{CHUNK_FOLLOWS, Link, TRANSFER_ABORTED};
 use crate::driver::{Deferral, Driver};
 use crate::emulation::get_real_time_us;
@@ -175,6 +176,15 @@ fn create_discard_error() -> StoreError {
     io::Error::other("a put needs its space").into()
 }
 
+fn join_pieces(mut pieces: Vec<Bytes>) -> Bytes {
+    if pieces.len() == 1 {
+        return pieces.remove(0);
+    }
+    let whole = pieces.concat();
+    pieces.into_iter().for_each(|piece| BUFFER_POOL.recycle_view(piece));
+    whole.into()
+}
+
 fn create_stall_error() -> StoreError {
     io::Error::new(io::ErrorKind::TimedOut, format!("a write has blocked for over {WRITE_TIMEOUT:?}")).into()
 }
@@ -214,7 +224,8 @@ impl StoreWrites {
         operation: impl FnOnce() -> T + Send + 'static,
     ) -> Result<Option<T>> {
         let running = self.running.clone();
-        let run = link.store_queue.run_operation(handle, link.connection.get_peak_receive_rate(), move |_| {
+        let rate = link.connection.get_peak_receive_rate();
+        let run = link.store_queue.run_operation(handle, Access::Write, rate, move |_| {
             let _running = running;
             operation()
         });
@@ -310,10 +321,7 @@ impl Reception {
         move || {
             let mut writer = writer.unwrap_or_else(|(handle, frame)| handle.begin_reception(frame))?;
             // After an error the writer ignores further bytes, and `finish` reports it.
-            let _ = block.into_iter().try_for_each(|pieces| match &pieces[..] {
-                [whole] => writer.write_bytes(whole),
-                _ => writer.write_bytes(&pieces.concat()),
-            });
+            let _ = block.into_iter().try_for_each(|pieces| writer.write_bytes(&join_pieces(pieces)));
             Ok(writer)
         }
     }

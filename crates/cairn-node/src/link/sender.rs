@@ -9,7 +9,7 @@ use cairn_core::driver::Transfer;
 use cairn_store::{PayloadReader, Store, StoreError};
 
 use super::profile::LinkProfile;
-use super::store_queue::MAX_BATCHED_RATE;
+use super::store_queue::{Access, MAX_BATCHED_RATE};
 use super::{BeamJob, CHUNK_FOLLOWS, Link, TRANSFER_ABORTED};
 use crate::handle::NodeHandle;
 
@@ -58,11 +58,11 @@ async fn read_transfer(link: &Arc<Link>, handle: &NodeHandle, transfer: Transfer
     let mut remainder = Some(TransferReader::new(transfer));
     while let Some(reader) = remainder {
         // Until it is read, a polled transfer takes no memory.
-        let is_slow = link.outbox.get_link_rate() <= MAX_BATCHED_RATE;
-        link.outbox.wait_for_space(if is_slow { READ_THRESHOLD_SHARE } else { 1.0 }).await;
+        let rate = link.outbox.get_link_rate();
+        link.outbox.wait_for_space(if rate <= MAX_BATCHED_RATE { READ_THRESHOLD_SHARE } else { 1.0 }).await;
         let read_link = link.clone();
         let read_block = move |store: &Store| reader.queue_block(store, &read_link);
-        remainder = match link.store_queue.run_operation(handle, link.outbox.get_link_rate(), read_block).await? {
+        remainder = match link.store_queue.run_operation(handle, Access::Read, rate, read_block).await? {
             Ok(remainder) => remainder,
             Err(transfer) => {
                 let link = link.clone();

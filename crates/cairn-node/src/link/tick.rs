@@ -9,9 +9,9 @@ use std::time::Duration;
 use super::profile::{PACKET_BYTES, TIMER_RESOLUTION};
 
 /// The tick grows by this much node time per connection, so ticks start at 8 of them.
-const TICK_PER_CONNECTION: Duration = Duration::from_micros(125);
+const TICK_PER_CONNECTION: Duration = Duration::from_micros(140);
 /// A late burst is larger by this much air time, which a link's queue must hold.
-const MAX_TICK: Duration = Duration::from_millis(20);
+const MAX_TICK: Duration = Duration::from_millis(25);
 /// quinn's own pacer releases 2 ms of its window at once, which holds at least this many packets.
 const MAX_TICK_PACKET_COUNT: f64 = 24.0;
 /// Half of what a peer lets pass without an ACK.
@@ -84,11 +84,11 @@ mod tests {
     fn only_a_crowd_delays_packets_and_never_those_of_a_fast_link() {
         for (robot_count, feeder_rate, buffer_bytes, speed, expected_ms) in [
             (6, 0.0, 8 << 20, 1.0, [0, 0, 0]),
-            (180, 0.0, 8 << 20, 1.0, [20, 0, 30]),
-            (180, 18e6, 8 << 20, 1.0, [2, 18, 48]),
-            (180, 0.0, 425_984, 1.0, [2, 18, 48]),
-            (180, 0.0, 8 << 20, 5.0, [4, 0, 6]),
-            (180, 0.0, 8 << 20, 25.0, [0, 0, 0]),
+            (180, 0.0, 8 << 20, 1.0, [25, 0, 38]),
+            (180, 18e6, 8 << 20, 1.0, [2, 23, 48]),
+            (180, 0.0, 425_984, 1.0, [2, 23, 48]),
+            (180, 0.0, 8 << 20, 5.0, [5, 0, 8]),
+            (180, 0.0, 8 << 20, 30.0, [0, 0, 0]),
         ] {
             let mut load = Load::default();
             load.add_connection(feeder_rate, 0.0);

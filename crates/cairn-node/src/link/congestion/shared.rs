@@ -31,6 +31,9 @@ pub struct SharedChannelWindow {
     loss_ratio: f64,
     /// The packets acknowledged since the last call of [`Self::finish_acknowledgements`].
     acknowledged_packets: f64,
+    /// About the packets acknowledged in the [`Self::get_rtt`] before `acknowledged_at`.
+    recent_packets: f64,
+    acknowledged_at: Option<Instant>,
     /// `None` until the first congestion. Until then the window doubles in each round trip without a queue.
     decreased_at: Option<Instant>,
 }
@@ -44,6 +47,8 @@ impl SharedChannelWindow {
             delay_resolution,
             loss_ratio: 0.0,
             acknowledged_packets: 0.0,
+            recent_packets: 0.0,
+            acknowledged_at: None,
             decreased_at: None,
         }
     }
@@ -74,9 +79,14 @@ impl SharedChannelWindow {
     }
 
     /// Grows the window for the packets just acknowledged, unless the sender used under half of it.
-    pub fn finish_acknowledgements(&mut self, in_flight_bytes: u64) {
+    pub fn finish_acknowledgements(&mut self, now: Instant, in_flight_bytes: u64) {
         let packet_count = std::mem::take(&mut self.acknowledged_packets);
-        if packet_count + in_flight_bytes as f64 / PACKET_BYTES < self.window_packets / 2.0 {
+        let elapsed =
+            self.acknowledged_at.replace(now).map_or(Duration::ZERO, |time| now.saturating_duration_since(time));
+        self.recent_packets = self.recent_packets * (-elapsed.div_duration_f64(self.get_rtt())).exp() + packet_count;
+        // The window is spread over the resolution, so on a cable only a small part of it is ever in flight.
+        let paced_packets = if self.rtt < self.delay_resolution { self.recent_packets } else { 0.0 };
+        if paced_packets.max(packet_count + in_flight_bytes as f64 / PACKET_BYTES) < self.window_packets / 2.0 {
             return;
         }
         let increase_per_packet = if self.decreased_at.is_none() && !self.has_queue() {
@@ -134,7 +144,7 @@ mod tests {
                     window.record_loss(to_instant(now_ms), to_instant(sent_ms), 1500);
                 } else {
                     window.record_acknowledgement(1500, Duration::from_millis(now_ms - sent_ms), min_rtt);
-                    window.finish_acknowledgements(u64::MAX);
+                    window.finish_acknowledgements(to_instant(now_ms), u64::MAX);
                 }
             }
             let share = if now_ms < 60_000 { 0.0 } else { air_time_ms / 60_000.0 };
@@ -161,6 +171,22 @@ mod tests {
         for (rate_bps, rtt_ms, loss) in [(2e5, 5, 0.1), (2e6, 30, 0.15), (2e6, 600, 0.1), (1e8, 2, 0.01)] {
             let (offered, carried) = share_channel(1, rate_bps, rtt_ms, loss);
             assert!(carried[0] > 0.9 && offered < 1.1, "{offered} {carried:?} at {rate_bps} {rtt_ms} {loss}");
+        }
+    }
+
+    /// Bursts of 60 packets are acknowledged at once, and the sender has at most `max_rate`.
+    #[test]
+    fn window_on_a_cable_grows_as_far_as_the_sender_uses_it() {
+        for max_rate in [1e6, 500e6] {
+            let (rtt, mut now) = (Duration::from_micros(200), Instant::now());
+            let mut window = SharedChannelWindow::new(rtt, Duration::from_millis(10));
+            for _ in 0..2000 {
+                let packet_count = window.window_packets.min(60.0).min(max_rate * 0.01 / PACKET_BYTES);
+                now += Duration::from_secs_f64(packet_count * PACKET_BYTES / window.get_rate().min(max_rate));
+                window.record_acknowledgement((packet_count * PACKET_BYTES) as u64, rtt, rtt);
+                window.finish_acknowledgements(now, 0);
+            }
+            assert!((max_rate..5.0 * max_rate).contains(&window.get_rate()), "rate {}", window.get_rate());
         }
     }
 
