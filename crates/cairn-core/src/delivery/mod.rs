@@ -167,22 +167,23 @@ impl Deliveries {
         }
     }
 
-    /// Adds to the plan of `link` what has arrived since it was made, if a batch is due.
-    pub fn deliver_arrivals(&mut self, context: &Context, index: &TileIndex, link: &mut Link) {
+    /// Adds to the plan of `link` what has arrived since it was made, if a batch is due. With `has_joint_plans` they wait
+    /// for the next of those, which brings them to all members at once.
+    pub fn deliver_arrivals(&mut self, context: &Context, index: &TileIndex, link: &mut Link, has_joint_plans: bool) {
         let Some(arrived_at) = self.arrivals.get(&link.peer()).map(|arrivals| arrivals.first_arrived_at) else {
             return;
         };
         let is_ending = link.budget().end_at().is_none_or(|end_at| end_at - context.now < 2 * BUSY_BATCH_MS);
         let batch_ms = match link.queue().has_grants() {
-            // A joint plan comes sooner, unless the link has stalled.
-            true if link.budget().takes_multicast() => 2 * BUSY_BATCH_MS,
+            // The next joint plan comes sooner, unless the driver has stopped polling the beam.
+            _ if has_joint_plans => 2 * BUSY_BATCH_MS,
             true => BUSY_BATCH_MS,
             // The neighbours' copies arrive as a pass starts.
             false if is_ending || !has_elapsed(context.now, link.opened_at(), IDLE_BATCH_MS) => 0,
             false => IDLE_BATCH_MS,
         };
-        // The batches of all idle members of a multicast group end together, so that a payload is sent once for all of them.
-        let is_aligned = link.budget().takes_multicast() && batch_ms == IDLE_BATCH_MS;
+        // On an idle beam, the batches of all members end together, so that a payload is sent once for all of them.
+        let is_aligned = link.budget().takes_multicast() && !has_joint_plans && batch_ms > 0;
         let batch_start_at = if is_aligned { arrived_at - arrived_at.rem_euclid(batch_ms) } else { arrived_at };
         if has_elapsed(context.now, batch_start_at, batch_ms)
             && let Some(arrivals) = self.arrivals.remove(&link.peer())

@@ -75,9 +75,9 @@ pub fn refresh_links(services: &mut Services, role: &mut dyn RoleHandler) {
 fn refresh_pass(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeId) {
     announce_records(services, role, peer);
     role.handle_link_event(services, peer, LinkEvent::Refresh);
-    let Services { context, inventory, records, ledger, links, deliveries, robot_relay, .. } = services;
+    let Services { context, inventory, records, ledger, links, deliveries, robot_relay, beam, .. } = services;
     let link = &mut links[peer];
-    deliveries.deliver_arrivals(context, inventory.index(), link);
+    deliveries.deliver_arrivals(context, inventory.index(), link, beam.plans_jointly(link));
     if let Some(aliases) = robot_relay.poll_spare_copies(context, records, ledger, inventory, link) {
         role.handle_link_event(services, peer, LinkEvent::SpareCopiesNeeded(&aliases));
     }

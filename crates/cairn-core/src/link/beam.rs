@@ -29,8 +29,10 @@ use crate::timer::Timer;
 const RANGE_MS: f64 = 1000.0;
 /// The frame of each range repeats the hashes of all chunks, so this many ranges add 1.6% to a payload.
 const MAX_RANGE_COUNT: u32 = 32;
-/// As often as a busy link outside the group gets its arrivals.
-const JOINT_PLAN_PERIOD_MS: i64 = 20_000;
+/// The period of joint plans grows with the group, as their cost does. The bounds are those of the batches of a single link.
+const JOINT_PLAN_MS_PER_MEMBER: i64 = 250;
+const MIN_JOINT_PLAN_PERIOD_MS: i64 = 3000;
+const MAX_JOINT_PLAN_PERIOD_MS: i64 = 20_000;
 
 /// A link's claim to start its next transfer. The greatest wins.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -187,10 +189,18 @@ impl BeamScheduler {
         backlog: &BeamBacklog,
         now: Timestamp,
     ) -> Vec<(NodeId, JointReceiver)> {
-        if self.joint_ranking.is_empty() || !self.joint_plan_timer.poll(now, JOINT_PLAN_PERIOD_MS) {
+        let member_count = backlog.group.map_or(0, |group| group.members.len()) as i64;
+        let period_ms =
+            (member_count * JOINT_PLAN_MS_PER_MEMBER).clamp(MIN_JOINT_PLAN_PERIOD_MS, MAX_JOINT_PLAN_PERIOD_MS);
+        if self.joint_ranking.is_empty() || !self.joint_plan_timer.poll(now, period_ms) {
             return Vec::new();
         }
         self.joint_ranking.list_joint_receivers(links, backlog)
+    }
+
+    /// Returns whether `link` will be in the next joint plan, because it is a member and the beam has something to send.
+    pub fn plans_jointly(&self, link: &Link) -> bool {
+        !self.joint_ranking.is_empty() && link.budget().takes_multicast() && link.scheduler().has_sent_payload()
     }
 
     /// Gives the deliveries of all members their joint scores at once.

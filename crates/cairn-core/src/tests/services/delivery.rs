@@ -28,7 +28,7 @@ fn arrival_in_a_demanded_tile_is_offered_unless_the_robot_sent_it_or_has_gone() 
             deliveries.remove_robot(SECOND_ROBOT);
         }
         deliveries.add_arrival(&item, Some(sender), START);
-        deliveries.deliver_arrivals(&context, &TileIndex::from_items([&item], context.fleet()), &mut link);
+        deliveries.deliver_arrivals(&context, &TileIndex::from_items([&item], context.fleet()), &mut link, false);
         let offers =
             flush_messages(&mut link, START).into_iter().filter(|message| matches!(message, Message::Offer(_)));
         assert_eq!(offers.count(), expected_count);
