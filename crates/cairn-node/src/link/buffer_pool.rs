@@ -85,6 +85,7 @@ mod tests {
         drop(sent);
         assert!(POOL.0.lock().is_empty());
         drop(view);
+        assert_eq!(POOL.0.lock().len(), 1);
 
         let mut buffer = POOL.take_buffer();
         assert_eq!(buffer.as_ptr(), address);
@@ -94,6 +95,7 @@ mod tests {
         POOL.recycle_view(first);
         assert!(POOL.0.lock().is_empty());
         POOL.recycle_view(second);
+        assert_eq!(POOL.0.lock().len(), 1);
         let buffer = POOL.take_buffer();
         assert_eq!((buffer.as_ptr(), buffer.len(), buffer.capacity()), (address, 0, BUFFER_BYTES));
     }
