@@ -11,7 +11,7 @@
 //!
 //! Control traffic can fill a beam for many seconds, and delay a link's earlier transfers by as much. And a link offers a transfer
 //! only as its turn nears. So the duration of an overtaking is the least of the time until the last lower transfer started, the
-//! time for which it waited after the first one did, and the beam's time that they take.
+//! time for which it waited after the first one did, and the beam's time that they can take before it starts.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -175,9 +175,12 @@ impl BeamOrder {
                 if elapsed_s <= link.worst_overtaking.map_or(0.0, |worst| worst.duration_s) {
                     return 0.0;
                 }
-                let add_lower = |(_, bytes), other: &Transmission| (other.time_s, bytes + f64::from(other.size_bytes));
-                let (first_s, lower_bytes) = counted.fold((time_s, 0.0), add_lower);
-                elapsed_s.min(time_s - first_s).min(lower_bytes / self.bytes_per_s - busy_s)
+                let add_lower = |(_, total_s), other: &Transmission| {
+                    let beam_s = f64::from(other.size_bytes) / self.bytes_per_s;
+                    (other.time_s, total_s + beam_s.min(time_s - other.time_s))
+                };
+                let (first_s, lower_s) = counted.fold((time_s, 0.0), add_lower);
+                elapsed_s.min(time_s - first_s).min(lower_s - busy_s)
             };
             let measured_s = self.is_measured.then(|| compute_duration_s(&[None], 0.0));
             let estimated_s = (!link.is_half_duplex)

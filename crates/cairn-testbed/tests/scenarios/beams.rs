@@ -180,6 +180,8 @@ fn one_lower_transfer_may_start_while_an_offer_is_under_way() {
         for (contact, time_s, score, size_bytes) in [
             (RELAY_ROVER, 611.0, 9.0, 1000),
             (RELAY_SCOUT, 612.0, 9.0, 1000),
+            // A short one does not make the whole of the long one count.
+            (RELAY_SCOUT, 620.0, 1.5, 1000),
             (RELAY_SCOUT, lower_s, 1.0, 5_000_000),
             (RELAY_ROVER, 660.0, 2.0, 1000),
         ] {
