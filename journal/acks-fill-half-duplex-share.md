@@ -9,8 +9,9 @@ Our first guess, a plan that waits 60 s on a busy link, was wrong.
 | Option | Verdict |
 | --- | --- |
 | Compute the least share from the measured rate | A measurement takes 20 s, and each change of the share discards it. Not tried. |
-| **An even share for 2 s after a link's first grant** | Chosen. It needs no rate, and the robot's allowance pays for it as for any download. |
+| An even share for 2 s after every link's first grant | It needs no rate, and passed the gate. But a pass of the half-duplex fleet in `recall_floor` then took 61,200 control bytes, above that test's ceiling. We had not run it. |
+| **The same, only once the link is measured as slow, or its uploads are 5 s overdue** | Chosen: 56,500 bytes, on a later commit. The robot's allowance pays for it as for any download. |
 
-**Cost.** It moves at most a second per pass from uploads to downloads. The gate's `half-duplex` has a recall of 0.812 and a saved share of 0.933, and `field-half-duplex` 0.511 and 0.753; no floor changed.
+**Cost.** It moves at most a second per slow pass from uploads to downloads. With the first version, the gate's `half-duplex` had a recall of 0.812 and a saved share of 0.933, and `field-half-duplex` 0.511 and 0.753; no floor changed.
 
 **Test.** `download_starts_within_20_seconds_on_a_half_duplex_link_at_3_percent_of_its_rate` was expected to fail before, and now passes at 21 run seeds.

@@ -23,9 +23,11 @@ use crate::timer::has_elapsed;
 
 /// The air time is split evenly for this long after a link opens, while both ends send their summaries.
 const START_MS: i64 = 1000;
-/// It is also split evenly for this long after the first grant of a download. On a link far below its published rate, the
-/// ACKs of uploads fill the smaller share, and that payload would not start within the 20 s of promise 4.
+/// It is also split evenly for this long once a slow link has its first grant of a download. The ACKs of uploads fill the
+/// smaller share of such a link, and that payload would not start within the 20 s of promise 4.
 const FIRST_DOWNLOAD_MS: i64 = 2000;
+/// Before its rate has been measured, a link is slow if its uploads have taken this much longer than expected.
+const MAX_UPLOAD_DELAY_MS: i64 = 5000;
 /// The uploads' share of a half-duplex link while downloads outrank them, unless acknowledgements need more.
 const MIN_UPLOAD_SHARE: f64 = 0.05;
 /// The least share while copies wait to be relayed to a running station: all the air time that promise 5 counts on.
@@ -43,7 +45,7 @@ pub struct AirTime {
     waiting_since: Option<Timestamp>,
     /// By peer, for open half-duplex links: until when their air time has been counted.
     counted_until: BTreeMap<NodeId, Timestamp>,
-    /// For the same links: when the first download was granted.
+    /// For the same links: since when they are slow and have had a grant of a download.
     first_granted_at: BTreeMap<NodeId, Timestamp>,
     /// The peers of those links on which the driver has polled a transfer.
     sending_peers: BTreeSet<NodeId>,
@@ -168,7 +170,10 @@ impl AirTime {
         let is_stalled =
             has_upload && !context.is_within_cycles(*self.waiting_since.get_or_insert(now), STALLED_UPLOAD_CYCLES);
         let is_starting = link.scheduler().has_sent_payload() && self.sending_peers.insert(link.peer());
+        let is_slow = budget.get_rate() < budget.get_published_rate() * budget.air_time_share()
+            || (!link.scheduler().is_idle() && now - budget.drained_at() > MAX_UPLOAD_DELAY_MS);
         let is_first_download = has_download
+            && (is_slow || self.first_granted_at.contains_key(&link.peer()))
             && !has_elapsed(now, *self.first_granted_at.entry(link.peer()).or_insert(now), FIRST_DOWNLOAD_MS);
         let share = match (has_upload, has_download) {
             // The smaller share of a slow link cannot carry offers or replies.
