@@ -32,6 +32,20 @@ On the wide beam, robots downloaded 12% less than without it, while it was idle 
   With 3% alone, three of 220 search seeds exceeded a contact of 500 kbit/s.
 - **Slow links.** A robot that hears 0.3 of the group joined popular payloads until their repairs filled its pass. In a test it got 0.8 MB of its own area, and now gets over 5.
 
+| Seed 3, on which nothing was tuned | Recall | Tail | Header recall | Cleared share | Saved share |
+| --- | --- | --- | --- | --- | --- |
+| `field`, granted | 0.762 | 0.52 | 0.902 | 0.938 | 0.836 |
+| `beam`, granted | 0.695 | 0.45 | 0.902 | 0.938 | 0.838 |
+| `beam-unicast`, granted | 0.644 | 0.41 | 0.902 | 0.936 | 0.840 |
+| `prefetch` on `beam`, in equal shares | 0.368 | 0.09 | 0.286 | 0 | 0.852 |
+| `field`, chosen | 0.906 | 0.81 | 0.950 | 0.991 | 0.833 |
+| `beam`, chosen | 0.851 | 0.72 | 0.951 | 0.998 | 0.842 |
+| `beam-wide`, chosen | 0.897 | 0.78 | 0.943 | 0.976 | 0.847 |
+| `beam-unicast`, chosen | 0.744 | 0.55 | 0.949 | 0.991 | 0.866 |
+
+`archive-only` saves 0.855. These runs had joint plans every 20 s, and the independent scorer found no violation in the traces of the five beam rows. Each chosen plan draws its own failed passes,
+which moves the cleared share: on seed 1, `beam-wide` has 0.978 with and without its beams, and `field` 0.974.
+
 ## What did not help
 
 On the granted schedule, unless stated.
@@ -51,4 +65,4 @@ On the granted schedule, unless stated.
 
 I expected the undelivered staging to be the large gain. Probably the station has nothing better to load: what scores above the beam's price is already staged.
 
-**`beam` granted stays below its aim of 0.70** on most seeds. The weights are at a flat optimum, and the beam's overhead is under a fifth. A larger gain needs fewer bytes per value, such as prefixes of scans, or a chosen plan.
+**`beam` granted stays below its aim of 0.70,** at about 0.69, 0.64 and 0.695 on seeds 1 to 3. The weights are at a flat optimum, and the beam's overhead is under a fifth. A larger gain needs fewer bytes per value, such as prefixes of scans, or a chosen plan.

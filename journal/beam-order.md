@@ -15,7 +15,10 @@ The simulator now records for each tick whether a link is *full*, *waiting* for 
 | The link was idle and waited for a grant, while a long lower transfer started elsewhere | Real, and hidden by the estimate. With joint plans, 27 reports in one run. | Lower starts wait for that reply, at most 1.5 s |
 | The link was waiting when a lower transfer started for the end of the beam's horizon | No inversion: the lower one gets only the bytes that the link leaves | The estimate still judges these |
 
-Seeds 1 to 3 now have no report in eight runs of the five beam workloads, and neither have 239 of 240 seeds of the fault search with beams. The other seed passed once a link that needs a new offer held lower starts back too.
+The fault search with beams then passed 239 of 240 seeds. The other passed once a link that needs a new offer held lower starts back too.
+Of ten runs of 400 robots, on seeds 1 to 3 and all five beam workloads, one had a report. A 4.7 MB multicast had started 0.4 s before a waiting link's next payload, and counted in full because a short lower transfer
+had started 15 s earlier. Each lower transfer now counts only until the overtaken one starts. A long multicast can still be blamed if higher turns keep a link waiting for seconds after it; the worst such case
+in that run was 1.9 s, of over 2.1 allowed. Starting multicasts in ranges too should end that, and is not tried.
 
 ## The rule
 

@@ -57,5 +57,4 @@ that link's backlog at its full rate. The rule was left as it is, because no wea
 
 On a traced run whose `beam_usage.csv` was altered in two ways, the audit of the beam and an independent scorer counted the same violations of each of four rules.
 
-The other rules take a contact on a beam at an equal share among the most robots that overlap it. That understates what an idle beam offers, so rule B can miss a late copy that had room
-only on a downlink to a robot. Half-duplex links are not judged across the beam, because their robots decide how much they receive.
+The other rules took a contact on a beam at an equal share of it, and half-duplex links were not judged across the beam. [A later entry](beam-order.md) tightens both.

@@ -54,8 +54,6 @@ Measured with [multicast](multicast.md), on the granted schedule unless stated.
 A score is compared across robots here, so a factor that only means to reorder one robot's payloads takes other robots' bytes. A factor of 40 on all scans of unmapped ground cost 0.025 granted, and 0.10 chosen with multicast,
 until it was [limited to compact scans](map-before-hazard-payloads.md). Removing it from those too gains at most 0.001.
 
-## Open
+## Long transfers
 
-A higher payload still waits for the rest of a transfer that its link has begun. On a link at 0.44 of its rate, higher turns stretched a 3.4 MB scan of little value from 32 to 62 s, and a note behind it was overtaken for 10 s.
-The checker takes such a link for idle, because it drains its backlog at the full rate, so the report may be its error; the wait is real.
-Starting long transfers in ranges of about 256 KB, as first payloads already do, should bound that for 1% of frames. It is not measured.
+A higher payload still waited for the rest of a transfer that its link had begun. On a link at 0.44 of its rate, higher turns stretched a 3.4 MB scan of little value from 32 to 62 s. Unicasts now start in [ranges](beam-order.md#ranges).

@@ -50,12 +50,10 @@ Each receiver loses its own packets, at its contact's loss and a slow pass's rat
 I expected the code to win. But most transmissions have under ten receivers, the price keeps poor listeners out of them, and every further symbol counts against the contacts of receivers that are already complete.
 **Unicast repair is the default,** and the daemon needs no decoder. `use_coded_repair` keeps the other.
 
-## What is missed
+## What was missed
 
-- **`beam-wide`** scores 0.862 where `field` has 0.907 on the same plan; the aim was 0.015 below it. Before contacts' volumes were priced, a plan of smaller groups was 0.057 below `field`, with about 30 order reports; I have no pair of runs on one plan.
-  Scans lose it all (0.78 against 0.87). Not tried: planning again every minute. Arrivals are ranked as if granted payloads had been sent and waiting ones did not exist, which a thin beam makes wrong for minutes.
-- **`beam` granted** is 0.01 below the prototype, which just reached the aim of 0.70 at full size.
-- **The beam's order** is still reported broken on a few links of each run: 6 of 18,000 granted. The one that I traced is [a stalled transfer on a slow link](beam-scheduler.md#open).
+With this design, `beam-wide` scored 0.862 where `field` had 0.907, `beam` granted was 0.01 below the prototype, and each run had a few reports of a wrong order.
+[Joint plans](beam-joint-plans.md) and [the beam's order](beam-order.md) continue from there.
 
 ## Bytes after the last contact
 
