@@ -251,13 +251,17 @@ def test_the_worst_of_thousands_of_entries_are_shown_and_names_stay_text(page: P
 def test_the_table_of_passes_has_planned_and_real_bytes(page: Page, station: Endpoint) -> None:
     page.get_by_role("button", name="Passes").click()
     expect(page.locator("#passes tbody tr")).to_have_count(97)
-    expected_cells = [SUPPLIED_ROBOT, re.compile("ago"), "0", "0 of 1", "0 B of 9 GB planned", "1 B of 9 GB planned"]
+    volumes = [re.compile(rf"^{real} B of [\d.]+ [MG]B planned$") for real in (0, 1)]
+    expected_cells = [SUPPLIED_ROBOT, re.compile("ago"), "0", "0 of 1", *volumes]
     expect(page.locator(f"#passes tr[data-key={SUPPLIED_ROBOT}] td")).to_have_text(expected_cells)
     expect(page.locator("#passes tr[data-key=robot-3]")).to_contain_text("no report")
     page.locator("#passes").get_by_role("button", name="Downloaded").click(click_count=2)
     expect(page.locator("#passes tbody tr").first).to_contain_text(SUPPLIED_ROBOT)
     assert re.search(
-        r"\nrelay .* 1 B of 9.00 GB", station.run_command(CAIRN, "passes", "--robot", SUPPLIED_ROBOT).stdout
+        r"\nrelay .* 1 B of [\d.]+ [MG]B", station.run_command(CAIRN, "passes", "--robot", SUPPLIED_ROBOT).stdout
     )
     [robot] = station.create_client().list_passes(robot=SUPPLIED_ROBOT)
     assert [(it.peer, it.downloaded_bytes, it.missed) for it in robot.passes] == [("relay", 1, False)]
+    # The contact of 9 GB is still open.
+    assert robot.reported_at
+    assert robot.planned_down_bytes == pytest.approx(1_250_000 * (robot.reported_at - START).total_seconds(), abs=2e6)

@@ -131,7 +131,8 @@ pub struct PassList {
     pub robots: Vec<RobotPasses>,
 }
 
-/// The passes in a robot's last report, which covers up to 24 hours.
+/// The passes in a robot's last report, which covers up to 24 hours. A longer contact counts from its start, and an open
+/// one until the report.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RobotPasses {
     pub robot: String,

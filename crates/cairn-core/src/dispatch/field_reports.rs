@@ -73,5 +73,7 @@ pub fn update_report(services: &mut Services) {
     let own = inventory.iter_items(inventory.custody()).filter(|item| item.alias.stream.source() == context.id());
     let confirmed_at = records.get_activity(context.id()).demand_issued_at;
     let report = field_log.build_report(now, confirmed_at, summarize_unsaved(own.map(Arc::as_ref)), pass_bytes);
+    // After a crash during this pass, it must not count as missed.
+    services.persistence.write_entry_later(EntryKey::FieldLog);
     services.publish_record(RecordKind::FIELD_REPORT, 0, &report.encode_to_vec());
 }

@@ -94,6 +94,13 @@ fn entries_and_passes_are_reported_after_a_restart_with_the_passes_missed_meanwh
     assert_eq!(report.passes[0], expected);
     assert_eq!(Vec::from_iter(report.passes.iter().map(|pass| pass.is_missed)), [false, true, true, false]);
     assert_eq!(report.unsaved.unwrap().oldest_at, create_item(0).captured_at);
+
+    // The robot crashes during that pass.
+    robot.pass_event(Event::IntentWithdrawn { request: 2, name: "next".into() });
+    robot.now += HOUR_MS;
+    robot.restart_node();
+    robot.open_link(SATELLITE);
+    assert!(!decode_report(&robot).passes[3].is_missed);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use cairn_client::{PassBytes, ReportedPass, RobotPasses};
 use cairn_core::status::HEALTH_PERIOD_MS;
 use cairn_model::Timestamp;
-use cairn_model::field_report::PassReport;
+use cairn_model::field_report::{PassReport, to_seconds};
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::plan::{Contact, ContactPlan};
 
@@ -64,6 +64,15 @@ pub fn sum_bytes(parts: impl Iterator<Item = PassBytes>) -> PassBytes {
     })
 }
 
+/// Returns the part of `pass` until `reported_at`, so that the real bytes of an open one compare with what was planned so far.
+fn clip_pass(pass: &PassReport, reported_at: Timestamp) -> PassReport {
+    let duration_s = pass.duration_s.min(to_seconds(reported_at.saturating_sub(pass.start_at)));
+    let share = if duration_s == pass.duration_s { 1.0 } else { f64::from(duration_s) / f64::from(pass.duration_s) };
+    let [planned_up_bytes, planned_down_bytes] =
+        [pass.planned_up_bytes, pass.planned_down_bytes].map(|bytes| Some((share * bytes? as f64) as u64));
+    PassReport { duration_s, planned_up_bytes, planned_down_bytes, ..*pass }
+}
+
 fn convert_bytes(pass: &PassReport) -> PassBytes {
     PassBytes {
         planned_up_bytes: pass.planned_up_bytes.unwrap_or(0),
@@ -81,7 +90,9 @@ pub fn summarize_passes(
     lists_passes: bool,
 ) -> RobotPasses {
     let report = log.reports.get(&robot).map(|(_, report)| report);
-    let passes = report.map_or(&[][..], |report| &report.passes);
+    let passes = Vec::from_iter(
+        report.iter().flat_map(|report| report.passes.iter().map(|pass| clip_pass(pass, report.reported_at))),
+    );
     let convert_pass = |pass: &PassReport| ReportedPass {
         peer: get_node_name(fleet, NodeId(pass.peer as u16)),
         start_at: convert_time(pass.start_at),
