@@ -56,5 +56,28 @@ the station. A pass therefore counts only once its satellite's own health, signe
 
 ## Measurements
 
-**Real processes,** 126 on one loaded host, at speed 25 and payload scale 0.01: `field` with 60 robots and 6 stations for 9 hours, and the entries of the first 5. Besides its failed passes, stations restarted, one was wiped, and 13 robots
-were killed, paused, cut off or given a wrong clock around an entry. All six stations had all 75 entries. Their mean was 0.5099, as was the independent scorer's, and no entry differed by over 0.0006.
+**Real processes,** about 125 on one loaded host, at payload scale 0.01: `field` with 60 robots for 9 hours, and the entries of the first 5. Besides its failed passes, stations restarted, one was wiped, and 13 robots
+were killed, paused, cut off or given a wrong clock around an entry. `cairn cluster run` writes the stations' figures to `entries.json`. Every station had all 75 entries of each run.
+
+| Seed; stations; speed; GB per robot and day | Independent scorer | Each station | Largest difference of an entry | Final 4 hours after the last entry |
+| --- | --- | --- | --- | --- |
+| 1; 6; 25; the default | 0.5099 | 0.5099 | 0.0006 | 36 or 37 |
+| 2; 5; 30; 1.2 | 0.4215 | 0.4215 | Under 0.0001 | 68 |
+
+Both runs broke promise 4, for 31 and 170 first payloads: 20 s was under a real second, at a load average near 100. Simulated at that scale, the second has 6 late ones with reports and without.
+
+| What | Figure |
+| --- | --- |
+| A report after 7 hours, signed, in the second run | 494 to 712 bytes, in passes of about 1 MB at that scale and 100 MB at full size |
+| Six workloads of the gate, simulated | All above their floors; `field` has a recall of 0.752 and a saved share of 0.801 |
+| A station with 20,025 entries, which is a week of 400 robots | A file of 2.8 MB. 13 ms for the summary and 50 entries, 39 ms for 10,000, and 11 ms for `/metrics`. |
+| A robot and a station of this release, with only a satellite and a station of 0.4.0 between them | The blind entry of the trial arrived, after a `kill -9` of the robot. No node rejected a record. |
+
+## Wrong guesses, and what is left
+
+- **Finality is far slower than accuracy.** A robot uploads its redundant scans last, and they change no value, so provisional figures were already exact. A station could rule out the captures whose headers or summaries
+  it has, by their sequence numbers.
+- The first version also showed the mean of the final entries alone. It was 0.37 beside the true 0.51, because the early entries and quiet valleys finish first. It is gone; `--until` selects a period that is final.
+- The first alert fired for each robot with a blind entry. Both runs had 4 in 75, so a fleet of 400 would always have had about 18 alerts. It now goes by the share.
+- A report leaves at the start of a pass, so its last pass showed nothing of its whole planned volume, and a dock's contact showed terabytes. The station now counts an open pass until the report.
+- An evaluation reads every row of its area from the last ten half-lives, and not the pruned runs of a query. It takes at most a quarter of one core. Its time on a long history is not measured.

@@ -9,6 +9,7 @@
 //! | `archive.json` | On a station with object storage: which archive it has claimed. The bundle has a copy. |
 //! | `addresses.json`, `linked-addresses.json` | For each peer's host name: the last answer, and the address that last gave a link |
 //! | `first-contacts.json` | On a station: when each node's first planned contact began, in Unix milliseconds, for the alerts |
+//! | `entries` | On a station: the robots' entries of the last week, with their evaluations |
 //! | `replication-lag` | On a station: the unreplicated observations of a scrape, and its time |
 //! | `archive-loss-declared` | Empty. Exists from `cairn archive declare-lost` until that has taken effect. |
 //! | `scrub-time` | The time, in Unix milliseconds, up to which the scrub has done its share. It makes up for the time that the node was off. |
