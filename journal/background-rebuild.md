@@ -62,7 +62,7 @@ inserting 256 sorted rows a statement, were measured together; the sort was abou
 A review with real processes found these after the tests had passed.
 
 - **A false claim.** With its control records intact, the interim station only named its lost payloads. That loss assumes that the recent headers are still in the table, so with the other holder dead, a robot's
-  check passed without ten saved hazards. The interim station now counts as wiped. Our test had cut it off from every station, which stops claims for another reason.
+  check passed without ten saved hazards. The interim station now counts as wiped. That alone did not help: it must also forget which states it had counted, or a third station seems to repair it. Our test had cut it off from every station, which stops claims for another reason.
 - **A good copy freed for a corrupt one.** The merge preferred the old record of a payload that had arrived again. That was right until the hints let the builder list a record unread.
 - `cairn archive verify` found no damage in an interim index's empty list of packs.
 - A second damage counted a duplicate's bytes as missing. A repair in mid-rebuild can still give that false warning.

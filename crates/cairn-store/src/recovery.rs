@@ -494,9 +494,12 @@ impl<'a> Recovery<'a> {
         segments.sync_changes()?;
         self.index.commit_change(Durability::Synced, |change| {
             let mut tombstone = change.connection.prepare_cached("SELECT 1 FROM tombstones WHERE address = ?")?;
-            let mut replaced = Vec::new();
+            let (mut replaced, has_unread_rows) = (Vec::new(), read_unexamined_state(change.connection)?.is_some());
             for Adoption { head, chunks } in adoptions {
                 if !tombstone.exists([head.location.address as i64])? {
+                    if has_unread_rows && chunks.is_none() {
+                        remove_unverified_copy(change, self.records, &head)?;
+                    }
                     // The salvage's range of this record would only take space in the index.
                     delete_damaged_range(change.connection, &self.records.get_range(&head.location))?;
                     replaced.extend(index_record(change, &head, chunks, fleet)?.map(|row| row.location));
@@ -618,6 +621,19 @@ fn report_missing_bytes(directory: &Directory, missing_bytes: u64, is_salvage_co
         if !is_salvage_complete {
             directory.quarantine.write_marker(MISSING_RECORDS_FILE)?;
         }
+    }
+    Ok(())
+}
+
+/// Makes way for the verified record of `head`, if the builder has listed another copy that it has not read.
+fn remove_unverified_copy(change: &mut IndexChange, records: &Records, head: &RecordHead) -> Result<()> {
+    if let Some(row) = find_row(change.connection, head.location.alias)?
+        && row.is_whole()
+        && row.id_prefix == head.envelope.id().to_prefix()
+        && (row.is_packed() || row.verify_on_disk(records).is_err())
+    {
+        change.delete_payload(&row)?;
+        change.insert_tombstone(&row.location)?;
     }
     Ok(())
 }

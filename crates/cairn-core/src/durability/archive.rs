@@ -216,7 +216,7 @@ impl Archive {
             unannounced_losses: AliasSet::new(),
             lost: AliasSet::new(),
             header_repair: stored.header_repair,
-            counted_states: stored.counted_states.unwrap_or_default(),
+            counted_states: stored.counted_states.filter(|_| !is_rebuilding).unwrap_or_default(),
             has_new_rollback: false,
             unverified: AliasSet::new(),
             unreadable: Unreadable::default(),
@@ -238,8 +238,9 @@ impl Archive {
             pending_timer: Timer::default(),
             retirement_timer: Timer::started_at(view.context.now),
         };
-        if stored.retired_item_count > restored.retired_item_count {
-            // Nothing here records what the station had signed for in those streams.
+        if stored.retired_item_count > restored.retired_item_count || is_rebuilding {
+            // Nothing here records what the station had signed for in those streams. An interim index has lost the recent
+            // headers too, unlike one that has lost some payloads, so the station must count as wiped.
             archive.incarnations.forget_history(archive.entropy.generate_nonce());
         }
         archive.is_signing_anew = archive.incarnations.get_record().history.as_ref().is_some_and(|it| it.is_recovering);

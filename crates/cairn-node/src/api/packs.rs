@@ -61,6 +61,10 @@ fn get_archive(api: &Api) -> ApiResult<&Arc<dyn ArchiveHandle>> {
 #[utoipa::path(post, path = "/v1/admin/archive/verify", responses((status = 202, description = "Scheduled")))]
 pub async fn verify_archive(api: Api) -> ApiResult<StatusCode> {
     get_archive(&api)?;
+    if api.node.store().is_rebuilding() {
+        let detail = "this station is rebuilding its index, and does not list its packs yet; verify them afterwards";
+        return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, detail));
+    }
     api.node.run_on_store(Store::request_all_checks).await??;
     Ok(StatusCode::ACCEPTED)
 }

@@ -143,11 +143,16 @@ impl<'a> IndexBuilder<'a> {
             })
             .map(|()| rows)
         };
-        let mut claimed_end = 0;
+        let (mut claimed_end, mut found_bytes) = (0, 0);
         let add_rows = |rows: Result<Vec<PreparedRow>>| {
             for row in rows? {
                 let addresses = records.get_range(&row.location);
-                if addresses.start >= claimed_end && self.loader.add_row(&row, addresses.start)? {
+                if addresses.start < claimed_end {
+                    continue;
+                }
+                // An earlier interim index may have counted a second record of the alias.
+                found_bytes += get_allocated_bytes(row.location.size_bytes);
+                if self.loader.add_row(&row, addresses.start)? {
                     self.add_gap(claimed_end..addresses.start)?;
                     claimed_end = addresses.end;
                 }
@@ -157,7 +162,6 @@ impl<'a> IndexBuilder<'a> {
         let slices = list_slices(records, end_address, rebuild.config.rebuild_limits.slice_bytes)?;
         let thread_count = std::thread::available_parallelism()?.get().min(MAX_THREAD_COUNT);
         map_in_parallel(&slices, thread_count, prepare_slice, add_rows)?;
-        let found_bytes = self.loader.index.state.footprint_bytes;
         self.unexamined.missing_bytes = rebuild.state.footprint_bytes.saturating_sub(found_bytes);
         self.add_gap(claimed_end..end_address)
     }

@@ -15,6 +15,7 @@ use crate::config::{DurableStep, StoreConfig};
 use crate::directory::sync_directory;
 use crate::error::{Result, StoreError};
 use crate::index::INDEX_FILE;
+use crate::index::corrections::delete_successor;
 use crate::index::file::{IndexFile, reload_index_files};
 use crate::index::row::find_row;
 use crate::index::write::{Durability, Index, IndexChange, IndexState};
@@ -76,12 +77,14 @@ fn copy_interim_tables(change: &mut IndexChange, interim_state: IndexState) -> R
     change.state =
         IndexState { footprint_bytes: change.state.footprint_bytes + interim_state.footprint_bytes, ..interim_state };
     connection.execute_batch("CREATE TEMP TABLE duplicates (arrival INTEGER PRIMARY KEY)")?;
-    resolve_duplicates(change)?;
+    let replaced_arrivals = resolve_duplicates(change)?;
     for name in ["payloads", "tiles", "successors", "corrections"] {
         connection.execute_batch(&format!(
             "INSERT INTO {name} SELECT * FROM interim.{name} WHERE arrival NOT IN duplicates"
         ))?;
     }
+    // The mark of a correction stays until another row has it.
+    replaced_arrivals.into_iter().try_for_each(|arrival| delete_successor(connection, arrival))?;
     connection.execute("INSERT INTO entries SELECT * FROM interim.entries WHERE key != ?", [INTERIM_ENTRY_KEY])?;
     Ok(connection.execute_batch(
         "INSERT INTO alias_words SELECT * FROM interim.alias_words WHERE true
@@ -95,9 +98,10 @@ fn copy_interim_tables(change: &mut IndexChange, interim_state: IndexState) -> R
     )?)
 }
 
-/// Keeps one row of each alias that both indexes have. Lists those of the interim index that go in `duplicates`.
-fn resolve_duplicates(change: &mut IndexChange) -> Result<()> {
-    let connection = change.connection;
+/// Keeps one row of each alias that both indexes have. Lists those of the interim index that go in `duplicates`, and
+/// returns the arrival numbers of the others that go.
+fn resolve_duplicates(change: &mut IndexChange) -> Result<Vec<i64>> {
+    let (connection, mut replaced_arrivals) = (change.connection, Vec::new());
     let sql = "SELECT new.arrival, stream, sequence, new.address, new.envelope_bytes, new.size_bytes,
                       new.chunks IS NULL AND new.id_prefix = old.id_prefix
                FROM interim.payloads AS new CROSS JOIN main.payloads AS old USING (stream, sequence)";
@@ -117,8 +121,13 @@ fn resolve_duplicates(change: &mut IndexChange) -> Result<()> {
     let duplicates = connection.prepare(sql)?.query_map([], decode_row)?.collect::<Result<Vec<_>, _>>()?;
     for (arrival, location, is_whole_copy) in duplicates {
         match find_row(connection, location.alias)? {
-            // The station may have signed for its new copy, and has yet to read the pack. That check finds the record again.
-            Some(row) if row.is_packed() && is_whole_copy => change.delete_payload(&row)?,
+            // The station may have signed for its new copy, and the builder need not have read the old one. The check of a
+            // pack finds its record again.
+            Some(row) if is_whole_copy => {
+                change.delete_payload(&row)?;
+                change.insert_tombstone(&row.location)?;
+                replaced_arrivals.push(row.arrival);
+            }
             _ => {
                 connection.prepare_cached("INSERT INTO duplicates VALUES (?)")?.execute([arrival])?;
                 change.insert_tombstone(&location)?;
@@ -126,5 +135,5 @@ fn resolve_duplicates(change: &mut IndexChange) -> Result<()> {
             }
         }
     }
-    Ok(())
+    Ok(replaced_arrivals)
 }

@@ -553,3 +553,17 @@ fn a_large_index_has_the_summaries_of_its_rows() {
     );
     assert_eq!(connection.query_row(&sql, [], |row| row.try_into()), Ok((13, 13)));
 }
+
+#[test]
+fn a_new_copy_replaces_a_corrupt_one_that_the_damaged_index_lists() {
+    for is_damaged_again in [false, true] {
+        let disk = fill_disk();
+        disk.corrupt_byte(&create_sample(1), 5);
+        mark_index_damaged(&disk);
+        receive_sample(&disk.open_store(), &create_sample(1)).unwrap();
+        if is_damaged_again {
+            mark_index_damaged(&disk);
+        }
+        check_recovery(&disk, false, &format!("is_damaged_again {is_damaged_again}"));
+    }
+}

@@ -42,7 +42,7 @@ enum Damage {
     /// Times an ordinary start, or an upgrade
     None,
     Lost,
-    /// Overwrites 100 random pages, and marks the index as a read of one would
+    /// Overwrites --page-count random pages, and marks the index as a read of one would
     Pages,
 }
 
@@ -52,6 +52,8 @@ pub struct Arguments {
     state_directory: PathBuf,
     #[arg(long, value_enum, default_value_t = Damage::Lost)]
     damage: Damage,
+    #[arg(long, default_value_t = 100)]
+    page_count: u32,
     #[arg(long, default_value_t = 1)]
     periods: u32,
     /// The default gives 5 million observations
@@ -97,7 +99,11 @@ pub async fn measure_rebuild(arguments: &Arguments, executable: &Path) -> Result
     }
     fs::write(directory.join(FILLED_FILE), [])?;
     let archived_count = u64::from(arguments.periods) * history.scenario.observations.len() as u64;
-    damage_index(station.get_data_directory(), if is_filled { arguments.damage } else { Damage::Lost })?;
+    damage_index(
+        station.get_data_directory(),
+        if is_filled { arguments.damage } else { Damage::Lost },
+        arguments.page_count,
+    )?;
 
     let started_at = Instant::now();
     if let Err(error) = station.start().await {
@@ -196,7 +202,7 @@ fn append_records(data_directory: &Path, observations: Vec<(Envelope, Vec<u8>)>)
     Ok(())
 }
 
-fn damage_index(data_directory: &Path, damage: Damage) -> Result<()> {
+fn damage_index(data_directory: &Path, damage: Damage, damaged_count: u32) -> Result<()> {
     let open_file = |name| File::options().write(true).open(data_directory.join(name));
     match damage {
         Damage::None => {}
@@ -206,7 +212,7 @@ fn damage_index(data_directory: &Path, damage: Damage) -> Result<()> {
         Damage::Pages => {
             let (file, mut random) = (open_file("index.sqlite")?, StdRng::seed_from_u64(1));
             let page_count = file.metadata()?.len() / PAGE_BYTES;
-            (0..100)
+            (0..damaged_count)
                 .try_for_each(|_| file.write_all_at(&[0x5a; 512], random.random_range(0..page_count) * PAGE_BYTES))?;
             open_file("generation")?.write_all_at(&i64::MAX.to_be_bytes(), 0)?;
         }

@@ -29,6 +29,12 @@ async fn start_with_blocked_rebuild(station: Node<'_>) -> PathBuf {
     obstacle
 }
 
+/// The rebuild then keeps the control records.
+fn mark_index_damaged(station: Node) {
+    let generation = fs::File::options().write(true).open(station.get_data_directory().join("generation")).unwrap();
+    generation.write_all_at(&i64::MAX.to_be_bytes(), 0).unwrap();
+}
+
 async fn wait_until_whole(station: Node<'_>, ids: &[String]) {
     let has_listing = async || match station.list_ids().await {
         // It restarts meanwhile.
@@ -59,6 +65,9 @@ async fn check_rebuild(fleet: Fleet, has_archive: bool) {
         assert!(status.catching_up && status.warnings.iter().any(|warning| warning.contains("rebuilding its index")));
         assert!(status.warnings.iter().any(|warning| warning.contains("rebuild the index has failed")));
         assert_eq!(station.list_ids().await.unwrap_err().get_status(), Some(503));
+        if has_archive {
+            assert_eq!(station.get_client().verify_archive().await.unwrap_err().get_status(), Some(503));
+        }
         let answer = station.get_client().query_area(&QueryRequest::for_area(AREA)).await.unwrap();
         assert!(answer.catching_up);
         for id in &old_ids {
@@ -163,8 +172,7 @@ async fn rebuilding_station_claims_only_once_it_has_the_headers_of_its_earlier_p
     wait_for_new_claim(&fleet, last, &ids).await;
     last.kill();
     fleet.disconnect_peers(last, [first]);
-    let generation = fs::File::options().write(true).open(last.get_data_directory().join("generation")).unwrap();
-    generation.write_all_at(&i64::MAX.to_be_bytes(), 0).unwrap();
+    mark_index_damaged(last);
     let obstacle = start_with_blocked_rebuild(last).await;
     let started_at = fleet.get_time();
     rover.declare_intent().await;
@@ -175,4 +183,22 @@ async fn rebuilding_station_claims_only_once_it_has_the_headers_of_its_earlier_p
     fs::remove_file(obstacle).unwrap();
     wait_until_whole(last, &ids).await;
     wait_for_new_claim(&fleet, last, &ids).await;
+}
+
+/// The second station has never heard of the hazards, and their other holder is dead.
+#[tokio::test]
+async fn rebuilding_station_counts_as_unheard() {
+    let fleet = Fleet::start(build_separated_robots(3)).await;
+    let [scout, rover, _, first, second, last] = fleet.get_nodes();
+    wait_for_new_claim(&fleet, last, &[]).await;
+    fleet.isolate_node(second);
+    let ids = scout.put_captures(0..5).await;
+    scout.wait_for_state(&ids, State::Saved).await;
+    [scout, first, last].iter().for_each(|node| node.kill());
+    mark_index_damaged(last);
+    start_with_blocked_rebuild(last).await;
+    let started_at = fleet.get_time();
+    fleet.connect_all();
+    rover.declare_intent().await;
+    assert_no_claim(rover, started_at).await;
 }
