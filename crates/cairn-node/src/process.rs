@@ -29,9 +29,6 @@ const API_BLOCKING_THREAD_COUNT: usize = 8;
 /// A robot returns a larger allocation to the system as soon as it is freed. After repeated large queries that saves
 /// 10 MB, and it costs them a tenth of their time: see journal/query-stages.md.
 const ROBOT_KEPT_ALLOCATION_KIB: std::ffi::c_long = 512;
-/// How long a satellite's freed pages stay. With the default of a second they are a quarter of a crowded pass, and with none,
-/// a fast link spends a third of its time on faulting them in again: see journal/packet-loop.md.
-const SATELLITE_PURGE_DELAY_MS: std::ffi::c_long = 10;
 /// How long requests in progress may delay a stop.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the queued log lines may delay an exit.
@@ -58,12 +55,8 @@ pub fn run_process(bundle_directory: &Path, exits_on_stdin_close: bool) -> Resul
     #[cfg(target_os = "linux")]
     let _ = rustix::thread::disable_transparent_huge_pages(true);
     let bundle = Bundle::load(bundle_directory)?;
-    match bundle.assembler.get_fleet().get_role(bundle.id) {
-        Some(Role::Robot) => {
-            mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, ROBOT_KEPT_ALLOCATION_KIB)
-        }
-        Some(Role::Satellite) => mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, SATELLITE_PURGE_DELAY_MS),
-        _ => {}
+    if bundle.assembler.get_fleet().get_role(bundle.id) == Some(Role::Robot) {
+        mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, ROBOT_KEPT_ALLOCATION_KIB);
     }
     let log = LogQueue::start_writer(io::stderr())?;
     initialize_logging(bundle.config.log_format, log.clone())?;

@@ -22,6 +22,7 @@ mod multicast;
 mod outbox;
 mod pacer;
 mod packet_loop;
+mod page_purge;
 mod profile;
 mod rate;
 mod reassembly;

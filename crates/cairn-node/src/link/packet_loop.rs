@@ -30,6 +30,7 @@ use super::burst_writer::BurstWriter;
 use super::connection::{Connection, WakeQueue};
 use super::inbox::Inboxes;
 use super::multicast::GroupSender;
+use super::page_purge::PagePurge;
 use super::profile::{LinkProfile, TIMER_RESOLUTION};
 use super::socket::{LinkSocket, MAX_MESSAGE_BYTES, bind_wildcard};
 use super::tick::{Load, Tick};
@@ -87,6 +88,7 @@ pub struct PacketLoop {
     beam_link_count: usize,
     speed: f64,
     tick: Tick,
+    page_purge: PagePurge,
     round_at: Instant,
     receive_buffer: Box<[u8]>,
     send_buffer: Vec<u8>,
@@ -121,6 +123,7 @@ impl PacketLoop {
             beam_link_count: 0,
             speed,
             tick: Tick::default(),
+            page_purge: PagePurge::default(),
             round_at: Instant::now(),
             receive_buffer: vec![0; quinn_udp::BATCH_SIZE * MAX_MESSAGE_BYTES].into(),
             send_buffer: Vec::new(),
@@ -414,6 +417,7 @@ impl PacketLoop {
             BUFFER_POOL.free_buffers();
         }
         let buffer_bytes = self.sockets.iter_mut().map(|socket| socket.receive_buffer_bytes).min().unwrap_or(0);
+        self.page_purge.set_immediate(load.is_slow_crowd());
         self.tick = Tick::new(&load, buffer_bytes, self.speed);
         if self.sockets.iter_mut().any(|socket| socket.is_blocked()) { due_at.min(retry_at) } else { due_at }
     }

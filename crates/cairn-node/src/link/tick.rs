@@ -20,6 +20,8 @@ const MAX_DELAYED_PACKET_COUNT: f64 = 8.0;
 const HELD_TICK_COUNT: u32 = 2;
 /// What one tick's datagrams may take of the socket's buffer. The kernel counts each at about twice its size.
 const MAX_BUFFER_SHARE: f64 = 0.2;
+const MIN_CROWD_CONNECTION_COUNT: u32 = 24;
+const MAX_CROWD_RATE: f64 = 40e6;
 
 /// The open connections. Rates are in bytes per real second.
 #[derive(Default)]
@@ -35,6 +37,11 @@ impl Load {
         self.connection_count += 1;
         self.max_rate = self.max_rate.max(rate);
         self.total_receive_rate += receive_rate;
+    }
+
+    /// Returns whether there are many connections, and none is much faster than a feeder link.
+    pub fn is_slow_crowd(&self) -> bool {
+        self.connection_count >= MIN_CROWD_CONNECTION_COUNT && self.max_rate <= MAX_CROWD_RATE
     }
 }
 
