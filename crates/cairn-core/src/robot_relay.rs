@@ -35,7 +35,7 @@ use rustc_hash::FxHashMap;
 
 use self::capacity::compute_relay_capacity;
 use crate::context::Context;
-use crate::durability::exposed_copies::ExposedCopies;
+use crate::durability::exposed_copies::{ExposedCopies, MAX_SMALL_FLEET_STATION_COUNT};
 use crate::durability::ledger::ReceiptLedger;
 use crate::gossip::to_version;
 use crate::inventory::Inventory;
@@ -53,6 +53,9 @@ const REQUEST_LIFETIME_CYCLES: i64 = 8;
 const MAX_REQUEST_DELAY_CYCLES: f32 = 1.5;
 /// The needed copies that fill a robot's uplinks for a cycle, at the mission's rates and sizes.
 const STOCK_COUNT: u64 = 1024;
+/// On a satellite, the smallest exposed copies lead in this fraction of a pass. The rest goes to the oldest relays, which
+/// would otherwise miss their deadlines.
+const EXPOSED_PASS_DIVISOR: u64 = 2;
 /// A robot keeps a relayed copy for one to two times this long, unless it needs the space for its own captures.
 const PROTECTION_CYCLES: i64 = 1;
 /// Comparing sets costs time in proportion to their size, so the period between comparisons does too.
@@ -198,7 +201,16 @@ impl HubView {
         let targets = collect_targets(context, records);
         let replicated = collect_replicated(context, ledger, &targets, held)?;
         let needed = held.difference(&replicated);
-        let exposed = ExposedCopies::select(context, records, ledger, &needed, |set| set.select_first(STOCK_COUNT));
+        let select_exposed =
+            |count| ExposedCopies::select(context, records, ledger, &needed, |set| set.select_first(count));
+        let exposed = match context.role {
+            _ if context.fleet().iter_role(Role::Station).count() <= MAX_SMALL_FLEET_STATION_COUNT => {
+                select_exposed(STOCK_COUNT)
+            }
+            Role::Station => select_exposed(STOCK_COUNT / 4),
+            // In a large fleet, a copy with few receipts on a satellite mostly lacks only the receipts.
+            _ => ExposedCopies::default(),
+        };
         Some(Self {
             exposed,
             review_period_ms: compute_review_period_ms(needed.len() + replicated.count_streams() as u64),
@@ -283,6 +295,8 @@ struct LinkState {
     precedes_prefetch: bool,
     /// What remains of the peer's [`RelayNeed::max_relay_bytes`].
     relay_bytes: Option<u64>,
+    /// On a satellite: the size of the exposed copies that it has queued ahead of the other relays.
+    exposed_bytes: u64,
     /// Whether the peer has stated [`RelayNeed::takes_records`].
     takes_records: bool,
     /// Whether the receipts have exceeded [`MAX_RECEIPT_SHARE`]. They will not become fewer during this pass.
@@ -535,6 +549,17 @@ impl RobotRelay {
                 Some(priority) => exposed.push(TransferCandidate::new(item, priority)),
                 None => others.push(create_relay_candidate(context, item, class)),
             }
+        }
+        if context.role == Role::Satellite {
+            exposed.sort_by_key(|candidate| (candidate.item.size_bytes, Reverse(candidate.priority)));
+            let max_bytes = link.budget().get_planning_bytes(link.opened_at()) / EXPOSED_PASS_DIVISOR;
+            let fits = |candidate: &mut TransferCandidate| {
+                let total_bytes = state.exposed_bytes + u64::from(candidate.item.size_bytes);
+                (total_bytes <= max_bytes).then(|| state.exposed_bytes = total_bytes).is_some()
+            };
+            let first: Vec<_> = exposed.extract_if(.., fits).collect();
+            others.extend(exposed.iter().map(|candidate| create_relay_candidate(context, &candidate.item, class)));
+            exposed = first;
         }
         if let Some(free_bytes) = state.relay_bytes.as_mut().filter(|_| is_urgent) {
             others.sort_by_key(|candidate| Reverse(candidate.priority));

@@ -20,6 +20,9 @@ use crate::records::table::RecordTable;
 /// correlated, and a station that is down cannot void its receipts.
 const RECEIPTED_GAIN: f32 = 0.25;
 
+/// A fleet with at most this many stations is *small*: after one loss, the loss of all their disks is a real risk.
+pub const MAX_SMALL_FLEET_STATION_COUNT: usize = 4;
+
 #[derive(Default)]
 pub struct ExposedCopies {
     aliases: AliasSet,

@@ -11,14 +11,12 @@ use cairn_model::alias::AliasSet;
 use cairn_model::fleet::Role;
 
 use crate::context::Context;
-use crate::durability::exposed_copies::find_loss_time;
+use crate::durability::exposed_copies::{MAX_SMALL_FLEET_STATION_COUNT, find_loss_time};
 use crate::durability::loss_tracker::RECOVERY_CYCLES;
 use crate::link::connection::Link;
 use crate::relay_order::select_sample;
 use crate::services::Services;
 
-/// After a loss, a fleet with at most this many running stations makes backup copies.
-const MAX_RUNNING_COUNT_AFTER_LOSS: usize = 4;
 /// Bounds the items that one plan of a link reads from the index.
 const MAX_BACKUP_COUNT: u64 = 4096;
 
@@ -40,7 +38,7 @@ impl BackupSelector {
     pub fn select_copies(&self, context: &Context, held: &AliasSet, link: &Link, silent_count: usize) -> AliasSet {
         let running_count = context.fleet().iter_role(Role::Station).count() - silent_count;
         let has_recent_loss = self.loss_at.is_some_and(|time| context.is_within_cycles(time, RECOVERY_CYCLES));
-        let max_running_count = if has_recent_loss { MAX_RUNNING_COUNT_AFTER_LOSS } else { 1 };
+        let max_running_count = if has_recent_loss { MAX_SMALL_FLEET_STATION_COUNT } else { 1 };
         if running_count > max_running_count {
             return AliasSet::new();
         }

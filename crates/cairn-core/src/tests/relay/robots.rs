@@ -150,20 +150,22 @@ fn relays_precede_prefetch_only_up_to_what_the_robot_can_pass_on() {
     }
 }
 
-#[test]
-fn satellite_sends_exposed_copies_to_a_robot_that_can_pass_on_nothing_and_has_its_stock() {
+/// Returns a satellite in a fleet of `station_count` stations, one of which recovers from a wipe. It has answered the list
+/// of a robot that can pass on nothing, and has its stock. Three stations hold observations 0 to 2, two hold 3 to 5, and
+/// one holds the others of `item_count`.
+fn create_exposed_hub(station_count: usize, item_count: u32) -> Harness {
     let mut satellite = Harness::new(SATELLITE);
     satellite.config.storage_bytes = 1 << 30;
-    for name in ["station-2", "station-3"] {
-        let member = Member { name: name.into(), role: Role::Station, is_revoked: false };
+    for index in 2..station_count {
+        let member = Member { name: format!("station-{index}"), role: Role::Station, is_revoked: false };
         Arc::make_mut(&mut satellite.config.fleet).nodes.push(member);
     }
     satellite.restart_node();
-    (0..9).for_each(|sequence| satellite.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(STATION)));
+    (0..item_count)
+        .for_each(|sequence| satellite.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(STATION)));
     satellite.open_link(SECOND_ROBOT);
     request_relays(&mut satellite, SECOND_ROBOT);
-    // Three stations hold observations 0 to 2, two hold 3 to 5, and one holds 6 to 8.
-    for (station, count) in [(STATION, 9), (THIRD_STATION, 6), (FOURTH_STATION, 3)] {
+    for (station, count) in [(STATION, item_count), (THIRD_STATION, 6), (FOURTH_STATION, 3)] {
         satellite.pass_record(SECOND_ROBOT, &sign_incarnations(station, 1, &[1], &[]));
         satellite.pass_record(SECOND_ROBOT, &sign_receipt(station, 1, &Vec::from_iter(0..count)));
     }
@@ -172,6 +174,26 @@ fn satellite_sends_exposed_copies_to_a_robot_that_can_pass_on_nothing_and_has_it
     satellite.pass_message(SECOND_ROBOT, Message::RelayNeed(need));
     satellite.pass_message(SECOND_ROBOT, Message::Relaying(create_set(100..2000).to_encoded()));
     (0..2).for_each(|_| satellite.advance_clock(6000));
+    satellite
+}
+
+#[test]
+fn satellite_of_a_large_fleet_takes_no_copy_for_exposed() {
+    assert_eq!(create_exposed_hub(5, 9).list_offered(), []);
+}
+
+#[test]
+fn exposed_copies_precede_prefetch_in_only_a_part_of_a_pass() {
+    let mut satellite = create_exposed_hub(4, 600);
+    drain_offers(&mut satellite, SECOND_ROBOT);
+    let urgent = satellite.iter_offer_entries().filter(|entry| entry.get_class() == TransferClass::Replication);
+    let urgent_count = urgent.count();
+    assert!((6..300).contains(&urgent_count), "{urgent_count} copies precede prefetch");
+}
+
+#[test]
+fn satellite_sends_exposed_copies_to_a_robot_that_can_pass_on_nothing_and_has_its_stock() {
+    let mut satellite = create_exposed_hub(4, 9);
     let offered = drain_offers(&mut satellite, SECOND_ROBOT);
     let groups: Vec<AliasSet> =
         offered.chunks(3).map(|group| group.iter().copied().map(create_alias).collect()).collect();
