@@ -60,6 +60,31 @@ A robot of 0.4.0 kept its claims after a new plan, and lost them after a retract
 
 **Found on the way.** A link could open before the driver's first tick. The node's first health record then lacked the driver's part for ten minutes, and `delegate` took the node for an old release.
 
+## A thief who does not use the commands
+
+The claim that each delegable page "can be undone completely" assumed that nodes survive it. Only the operator's commands limited its values. An independent test signed 23 kinds of page with the signing key, handed each to a station of five real nodes,
+restarted them all, and then followed the manual. Four kinds stopped the fleet for good, because a node that fails at each start never receives the replacement:
+
+| Page | Effect |
+| --- | --- |
+| `delay_ms` of 10²¹ | A panic in the arithmetic of `Duration` and `Instant`, in any build |
+| Rates of 2⁶⁴−1; a start at −2⁶³ | A panic, in builds that check for overflow |
+| An area of half the Earth | Each node with an observation in it reached the test's limit of 3 GB, and aborted |
+
+| Option | Result |
+| --- | --- |
+| Saturate each use | Rejected: seven places failed first, and each new use would have to remember it. |
+| Ignore the page as malformed | Rejected for plans, which `delegate` signs again: one from a release with wider limits would vanish. An area's cost depends on the resolution, which is in another page. |
+| **Clamp a contact as it is decoded, and leave an oversized area out of the fleet** | Chosen. Each of those fleets then applied the replacement within 1 s. |
+
+The areas' limits are three times those of the commands, because the cut at the antimeridian can double a boundary. A self-crossing ring hides its surface from that check, but its boundary bounds it: one of 14° cost a robot 90 MB.
+
+Harmless from the start were: no contacts, the slowest and fastest values that the commands accept, NaN, negative durations, unknown node indexes, invalid positions, inverted periods, pages for the wrong audience, and 15,000 large areas far from any observation.
+
+**What held.** In four runs, a thief retracted a robot's past and future, for up to 20 days, while it captured hazards. After the replacement, six random nodes were killed, wiped, rolled back, or wiped and given the thief's bundle.
+No answer under the new manifest had a claim and lacked a hazard, a watch ended equal to a query, and both stations held every payload.
+The manual's steps also worked from a directory of before the first delegation, and for the successor of a delegated fleet.
+
 ## Limits
 
 Until the replacement arrives, a thief can hide hazards, and can sign content that is large or costly. A node whose disk and `received.records` are both lost trusts the key of its bundle until its next link.

@@ -96,7 +96,7 @@ fn parse_polygons(object: &Value, resolution: Resolution) -> Result<MultiPolygon
     }
     let polygons = coordinates.iter().enumerate().map(|(index, rings)| build_polygon(index, rings));
     let polygons = polygons.collect::<Result<MultiPolygon, _>>()?;
-    check_size(&polygons, resolution)?;
+    check_size(&polygons, resolution, 1)?;
     for (polygon_index, polygon) in polygons.iter().enumerate() {
         let result = if iter_longitude_spans(polygon).any(|span| span > 180.0) {
             Err("it encircles a pole, which is not supported".to_owned())
@@ -272,14 +272,26 @@ pub fn estimate_cell_count(polygons: &MultiPolygon, resolution: Resolution) -> u
     (equal_area.unsigned_area() * EARTH_RADIUS_M.powi(2) / resolution.area_m2()) as u64
 }
 
-fn check_size(polygons: &MultiPolygon, resolution: Resolution) -> Result<(), GeometryError> {
+/// Returns whether `polygons` cost about as little to divide into cells as a result of [`parse_geometry`] can. That holds for
+/// every such result, also with rounded vertices.
+pub fn is_within_limits(polygons: &MultiPolygon, resolution: Resolution) -> bool {
+    /// A cut at the antimeridian can double the boundary.
+    const LIMIT_FACTOR: u64 = 3;
+    let is_valid_ring = |ring: &LineString| {
+        ring.coords().all(|vertex| Position::from_degrees(vertex.y, vertex.x).is_ok())
+            && ring.lines().all(|edge| edge.dx().abs() < 181.0)
+    };
+    polygons.iter().flat_map(iter_rings).all(is_valid_ring) && check_size(polygons, resolution, LIMIT_FACTOR).is_ok()
+}
+
+fn check_size(polygons: &MultiPolygon, resolution: Resolution, limit_factor: u64) -> Result<(), GeometryError> {
     let cell_count = estimate_cell_count(polygons, resolution);
-    if cell_count > MAX_CELL_COUNT {
+    if cell_count > limit_factor * MAX_CELL_COUNT {
         return Err(GeometryError::TooManyCells(cell_count));
     }
     let boundary_m: f64 = polygons.iter().flat_map(iter_rings).map(|ring| Haversine.length(ring)).sum();
     let boundary_cell_count = (boundary_m / get_cell_width_m(resolution)) as u64;
-    if boundary_cell_count > MAX_BOUNDARY_CELL_COUNT {
+    if boundary_cell_count > limit_factor * MAX_BOUNDARY_CELL_COUNT {
         return Err(GeometryError::BoundaryTooLong(boundary_cell_count));
     }
     Ok(())

@@ -31,6 +31,9 @@ pub fn compute_packets_per_ack(send_rate: f64, return_rate: f64) -> u32 {
 
 /// A published rate below this is taken for a mistake, such as Mbit/s in a column of bit/s, and ignored.
 pub const MIN_PLAUSIBLE_RATE_BPS: f64 = 2400.0;
+/// No plan can state more. The links' and the planner's arithmetic relies on both.
+pub const MAX_RATE_BPS: u64 = 10_u64.pow(15);
+pub const MAX_DELAY_S: u64 = 3600;
 /// No link opens at a higher loss, so an open one shows that such a published loss is a mistake.
 const MAX_PLAUSIBLE_LOSS: f32 = 0.9;
 /// A node without a pass for longer than this has reached the end of its plan, whatever contacts follow.

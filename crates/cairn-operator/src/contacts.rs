@@ -7,16 +7,15 @@ use anyhow::{Result, ensure};
 use cairn_model::Timestamp;
 use cairn_model::fleet::NodeId;
 use cairn_model::plan::Contact;
+pub use cairn_model::plan::{MAX_DELAY_S, MAX_RATE_BPS};
 use jiff::tz::Offset;
 use rustc_hash::FxHashMap;
 
 use crate::nodes::NameIndex;
 use crate::table::{self, Field, check_column_names, check_digit_groups, format_decimal, read_table, write_table};
 
-/// The limits of `contacts.csv`.
+/// The limit of a time in `contacts.csv`.
 pub const MAX_TIME_S: u64 = 10_000_000_000;
-pub const MAX_RATE_BPS: u64 = 10_u64.pow(15);
-pub const MAX_DELAY_S: u64 = 3600;
 const MAX_DELAY_MS: f64 = MAX_DELAY_S as f64 * 1000.0;
 /// No link opens in less. Passes of minutes are this short if their digit groups are read as decimals, or their unit is days.
 const MIN_USUAL_DURATION_S: f64 = 1.0;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use anyhow::{Context, Result, ensure};
 use cairn_model::Timestamp;
 use cairn_model::fleet::{NodeId, Role};
-use cairn_model::plan::{Beam, Beams, Contact, ContactPlan};
+use cairn_model::plan::{Beam, Beams, Contact, ContactPlan, MAX_DELAY_S, MAX_RATE_BPS};
 use cairn_model::record::{Audience, Record};
 use prost::Message;
 
@@ -180,7 +180,7 @@ fn decode_beams(page: &PlanPage) -> Result<(Beams, BTreeMap<NodeId, u32>)> {
         ensure!(remainder.is_empty(), "a plan page ends with an incomplete beam");
         for &[satellite, robot_count] in rows {
             let satellite = NodeId(satellite.try_into()?);
-            beams.insert(satellite, Beam { down_bps, is_multicast });
+            beams.insert(satellite, Beam { down_bps: down_bps.min(MAX_RATE_BPS), is_multicast });
             robot_counts.insert(satellite, robot_count);
         }
     }
@@ -199,5 +199,22 @@ fn decode_page(page: &PlanPage) -> Result<Vec<Contact>> {
         let end_at = start_at.saturating_add(duration_ms);
         Ok(Contact { start_at, end_at, node_a, node_b, rate_ab_bps, rate_ba_bps, is_half_duplex, delay_ms, loss })
     };
-    rows.iter().map(decode_row).collect()
+    rows.iter().map(decode_row).map(|contact| contact.map(clamp_values)).collect()
+}
+
+/// Limits `contact` to what the operator's commands can sign. A stolen signing key can sign any value, and a node that it stops
+/// never receives the key's replacement.
+fn clamp_values(contact: Contact) -> Contact {
+    let [min_at, max_at] = [jiff::Timestamp::MIN, jiff::Timestamp::MAX].map(jiff::Timestamp::as_millisecond);
+    let clamp_float = |value: f32, max: f32| if value.is_nan() { 0.0 } else { value.clamp(0.0, max) };
+    let start_at = contact.start_at.clamp(min_at, max_at);
+    Contact {
+        start_at,
+        end_at: contact.end_at.clamp(start_at, max_at),
+        rate_ab_bps: contact.rate_ab_bps.min(MAX_RATE_BPS),
+        rate_ba_bps: contact.rate_ba_bps.min(MAX_RATE_BPS),
+        delay_ms: clamp_float(contact.delay_ms, MAX_DELAY_S as f32 * 1e3),
+        loss: clamp_float(contact.loss, 1.0),
+        ..contact
+    }
 }

@@ -25,7 +25,7 @@ pub fn build_kind(name: &str, weight: f64) -> Kind {
 pub fn build_areas(indexes: std::ops::Range<u32>) -> Vec<Area> {
     let geometry = geo::wkt!(MULTIPOLYGON(
         ((-150.123456 68.0, -150.0 68.0, -150.0 68.1, -150.123456 68.0), (-150.02 68.01, -150.01 68.01, -150.01 68.02, -150.02 68.01)),
-        ((179.9 -70.0, -179.9 -70.0, -179.9 -70.1, 179.9 -70.0))
+        ((179.9 -70.0, 180.0 -70.0, 180.0 -70.1, 179.9 -70.0))
     ));
     indexes.map(|index| Area::new(format!("area-{index}"), geometry.clone(), Resolution::Ten)).collect()
 }

@@ -4,7 +4,10 @@ use std::fs;
 use std::path::Path;
 
 use bytes::Bytes;
-use cairn_model::fleet::Role;
+use cairn_model::fleet::{Area, Role};
+use cairn_model::geometry::parse_geometry;
+use cairn_model::grid::Resolution;
+use cairn_model::plan::{Beam, Contact, MAX_RATE_BPS};
 use cairn_model::record::{Audience, Record, RecordKey};
 use cairn_node::fleet::certificates::read_key;
 use cairn_node::fleet::delegation::{GENERATION_SPAN, is_delegable};
@@ -16,6 +19,7 @@ use cairn_operator::Operator;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
+use serde_json::json;
 use tempfile::TempDir;
 
 use crate::assert_error;
@@ -201,6 +205,42 @@ fn malformed_page_of_a_thief_blocks_no_revocation() {
     station.restart_node();
     assert_eq!(station.bundle.assembler.get_fleet().iter_role(Role::Robot).count(), 0);
     assert_eq!(station.get_state().1, [1, 2000, 100]);
+}
+
+/// Each of these values made every node panic or exhaust its memory, again after each start.
+#[test]
+fn node_applies_no_value_of_a_thief_that_the_commands_would_refuse() {
+    let (directory, operator) = create_delegated_fleet();
+    let (mut station, (_copy, mut thief)) = (Station::install(&operator), copy_without_root_key(directory.path()));
+    let oversized = [
+        geo::wkt!(MULTIPOLYGON(((0. -80., 179. -80., 179. 80., 0. 80., 0. -80.)))),
+        // Its signed halves cancel, and each edge is short on the sphere.
+        geo::wkt!(MULTIPOLYGON(((-179.9 0., 179.9 5., 179.9 0., -179.9 5., -179.9 0.)))),
+    ];
+    // Near the limit of the boundary, which the cut at the antimeridian doubles.
+    let ring = json!([[179.999, 0], [-179.999, 0], [-179.999, 11], [179.999, 11], [179.999, 0]]);
+    let valid = parse_geometry(&json!({"type": "Polygon", "coordinates": [ring]}), Resolution::Ten).unwrap();
+    let areas = oversized.into_iter().chain([valid]).zip(["wide", "crossed", "valid"]);
+    let areas = Vec::from_iter(areas.map(|(geometry, name)| Area::new(name.into(), geometry, Resolution::Ten)));
+    thief.update_settings(&[], Some(&areas)).unwrap();
+    let base = build_contacts(1..2)[0];
+    let contacts = [
+        Contact { start_at: i64::MIN, end_at: -1, rate_ab_bps: u64::MAX, delay_ms: 1e21, loss: f32::NAN, ..base },
+        Contact { start_at: -1, end_at: i64::MAX - 1, rate_ba_bps: u64::MAX, delay_ms: -1.0, loss: 2.0, ..base },
+    ];
+    let beams = [(base.node_b, Beam { down_bps: u64::MAX, is_multicast: true })];
+    thief.set_plan_with_beams(&contacts, beams.into()).unwrap();
+    thief.list_records().iter().for_each(|page| assert!(station.receive_page(page)));
+    station.restart_node();
+
+    let (fleet, plan) = (station.bundle.assembler.get_fleet(), station.bundle.assembler.get_plan());
+    assert_eq!(Vec::from_iter(fleet.areas.iter().map(|area| &area.name)), ["valid"]);
+    let [start_at, end_at] = [jiff::Timestamp::MIN, jiff::Timestamp::MAX].map(jiff::Timestamp::as_millisecond);
+    let expected = [
+        Contact { start_at, rate_ab_bps: MAX_RATE_BPS, delay_ms: 3.6e6, loss: 0.0, ..contacts[0] },
+        Contact { end_at, rate_ba_bps: MAX_RATE_BPS, delay_ms: 0.0, loss: 1.0, ..contacts[1] },
+    ];
+    assert_eq!((plan.contacts(), plan.get_beam(base.node_b).unwrap().down_bps), (&expected[..], MAX_RATE_BPS));
 }
 
 #[test]

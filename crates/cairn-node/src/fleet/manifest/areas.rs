@@ -6,6 +6,7 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
 use cairn_model::fleet::Area;
+use cairn_model::geometry::is_within_limits;
 use cairn_model::grid::{Position, Resolution};
 use cairn_model::record::{Audience, MAX_RECORD_BYTES, Record};
 use geo::{LineString, Polygon};
@@ -97,7 +98,8 @@ impl AreaEntry {
         Ok(entry)
     }
 
-    pub fn to_area(&self, resolution: Resolution) -> Area {
+    /// Returns `None` for an area that the operator's commands refuse to sign, and whose cells could fill any node's memory.
+    pub fn to_area(&self, resolution: Resolution) -> Option<Area> {
         let mut polygons: Vec<Polygon> = Vec::with_capacity(1);
         for ring in &self.rings {
             match polygons.last_mut() {
@@ -105,7 +107,8 @@ impl AreaEntry {
                 _ => polygons.push(Polygon::new(ring.to_ring(), Vec::new())),
             }
         }
-        Area::new(self.name.clone(), geo::MultiPolygon(polygons), resolution)
+        let geometry = geo::MultiPolygon(polygons);
+        is_within_limits(&geometry, resolution).then(|| Area::new(self.name.clone(), geometry, resolution))
     }
 }
 
