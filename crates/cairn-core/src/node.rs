@@ -70,6 +70,7 @@ impl Node {
             entry: entries.iter().find(|(key, _)| *key == EntryKey::Archive.to_bytes()).map(|(_, value)| value.clone()),
             retired_item_count: restored.retired_item_count,
             changed_retired_streams: std::mem::take(&mut restored.changed_retired_streams),
+            has_new_header_table: restored.headers.state.is_empty(),
         };
         let losses = std::mem::take(&mut restored.lost);
         let mut services = Services::new(Context::new(config, now), restored);

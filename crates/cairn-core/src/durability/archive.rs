@@ -141,6 +141,8 @@ pub struct RestoredArchive {
     pub entry: Option<Bytes>,
     pub retired_item_count: u64,
     pub changed_retired_streams: Vec<RetiredStream>,
+    /// The table of headers has never been written, as after a rebuild of the index.
+    pub has_new_header_table: bool,
 }
 
 pub struct Archive {
@@ -171,6 +173,8 @@ pub struct Archive {
     failing_stations: BTreeSet<NodeId>,
     /// Streams whose receipts are compared with the inventory as soon as they are live.
     unchecked_streams: Vec<StreamId>,
+    /// [`RestoredArchive::has_new_header_table`], until the first check of `unchecked_streams`.
+    has_new_header_table: bool,
     /// The read of retired streams in progress.
     lookup: Option<Lookup>,
     is_lookup_failing: bool,
@@ -224,6 +228,7 @@ impl Archive {
             has_unindexed_packs: is_rebuilding,
             failing_stations: BTreeSet::new(),
             unchecked_streams: live_streams,
+            has_new_header_table: restored.has_new_header_table,
             lookup: None,
             is_lookup_failing: false,
             has_opened_link: false,
@@ -477,6 +482,11 @@ impl Archive {
             }
         }
         let losses = std::mem::take(&mut self.unannounced_losses);
+        if std::mem::take(&mut self.has_new_header_table) && !losses.is_empty() {
+            // Other losses leave the recent headers in the table. For its claims, this station now counts as wiped.
+            self.incarnations.announce_rollback(self.entropy.generate_nonce());
+            self.counted_states = CountedStates::default();
+        }
         if !losses.is_empty() {
             self.missing.insert_aliases(&losses);
             self.lost.insert_all(&losses);

@@ -209,7 +209,8 @@ impl IncarnationLog {
         is_rolled_back && self.end_valid_incarnations(nonce)
     }
 
-    fn announce_rollback(&mut self, nonce: u64) {
+    /// Starts a recovery, unless this start has already done so. It voids no receipt.
+    pub fn announce_rollback(&mut self, nonce: u64) {
         if !std::mem::replace(&mut self.has_new_loss_id, true) {
             start_recovery(get_history(&mut self.record), nonce);
             self.needs_publication = true;

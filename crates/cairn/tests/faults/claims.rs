@@ -1,8 +1,9 @@
 //! Robots' checks while stations are dead, cut off, wiped or restored.
 
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use cairn_client::{Answer, AnswerLimits, QueryRequest};
+use cairn_client::{Answer, AnswerLimits, QueryRequest, State};
 use cairn_model::fleet::Role;
 use cairn_testbed::scenario::Scenario;
 
@@ -185,4 +186,29 @@ async fn wiped_stations_give_no_claim_until_the_remaining_holder_returns() {
 #[tokio::test]
 async fn restored_stations_give_no_claim_until_the_remaining_holder_returns() {
     check_two_losses_and_a_dead_holder(DataLoss::Rollback).await;
+}
+
+/// The station keeps its control records, so only its new header table shows that it has lost the recent headers too.
+#[tokio::test]
+async fn station_that_loses_payloads_with_its_index_awaits_their_other_holder() {
+    let fleet = Fleet::start(build_separated_robots(3)).await;
+    let [scout, rover, satellite, first, second, last] = fleet.get_nodes();
+    rover.declare_intent().await;
+    wait_for_new_claim(&fleet, last, &[]).await;
+    fleet.isolate_node(second);
+    fleet.isolate_node(satellite);
+    let ids = scout.put_captures(0..3).await;
+    scout.wait_for_state(&ids, State::Saved).await;
+    scout.kill();
+    [first, last].iter().for_each(|station| station.kill());
+    let directory = last.get_data_directory();
+    std::fs::remove_file(directory.join("segments/00000000")).unwrap();
+    let generation = std::fs::File::options().write(true).open(directory.join("generation")).unwrap();
+    generation.write_all_at(&i64::MAX.to_be_bytes(), 0).unwrap();
+    last.start().await.unwrap();
+    let started_at = fleet.get_time();
+    fleet.connect_all();
+    assert_no_claim(rover, started_at).await;
+    first.start().await.unwrap();
+    wait_for_new_claim(&fleet, rover, &ids).await;
 }
