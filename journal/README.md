@@ -81,6 +81,8 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [Predicting entries](demand-prediction.md), and [where recall still had headroom](recall-headroom.md)
 - [Stating a beam, emulating it, and checking a run under it](beam-plan-and-checks.md)
 - [Choosing the passes under beams](beam-plan-choice.md)
+- [Keeping and checking the order of a beam](beam-order.md)
+- [Where recall goes under a beam, and planning for the whole group](beam-joint-plans.md)
 - [One scheduler per beam](beam-scheduler.md), and [multicast](multicast.md), and [multicast in the daemon](multicast-daemon.md)
 - [Prices for downloads and air time](download-prices.md)
 - [Robots as each other's cache](neighbor-copies.md)

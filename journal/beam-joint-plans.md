@@ -44,7 +44,7 @@ On the wide beam, robots downloaded 12% less than without it, while it was idle 
 | `beam-unicast`, chosen | 0.744 | 0.55 | 0.949 | 0.991 | 0.866 |
 
 `archive-only` saves 0.855. These runs had joint plans every 20 s, and the independent scorer found no violation in the traces of the five beam rows. Each chosen plan draws its own failed passes,
-which moves the cleared share: on seed 1, `beam-wide` has 0.978 with and without its beams, and `field` 0.974.
+which moves the cleared share: the plan of `beam-wide` has 0.976 without its beams too, and a recall of 0.906.
 
 ## What did not help
 
