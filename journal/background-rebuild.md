@@ -49,7 +49,8 @@ puts continuously, and a save is both stations' receipts at the robot.
 | The same, with 100 of about 1,500 pages damaged | 12,682 | | 10.0 s | **1,270** | | 23 s | 110 MB |
 
 Later saves took at most 8 s. Only one robot was live; with 400, a receipt waits for a round of signing of up to two minutes, as always. Without an index to vouch for them, local
-payloads are read at the disk's rate. So they were in the last row, where the damage was too dense for the hints. The disk had no room for two indexes of 50 million.
+payloads are read at the disk's rate. So they were in the last row, most likely because the damage had hit pages that every lookup needs. With 3,116 such payloads, a development build on a
+loaded host took 3.9 to 4.5 s for a lost index, 0.7 and 0.8 s for one damaged page, and 1.0 s twice for five. The disk had no room for two indexes of 50 million.
 
 The upgrade from 0.4.0 took 0.65 s at 5.08 million, on an index that 0.4.0 had built and run on for 90 s. At 50.8 million it took 1.7 s from a cold cache. That index was rebuilt by this release, taken back to the schema
 of 0.4.0 by hand, and run by 0.4.0 for 45 s, so it had few headers. The migration reads the headers' keys and the summaries, and no row of `payloads`.
