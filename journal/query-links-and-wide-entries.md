@@ -54,3 +54,49 @@ Imports were slower because 256 late rows under a key rebuilt a run of 65,536, o
 A robot with 154,000 pending headers spent a quarter of a limited query on their repeats and their order. It now finds repeats only around the most valuable. Our first version took whole buckets of repeats, and gained nothing (470 and 464 ms of CPU time):
 one robot's quota excluded the first items, and the next attempt already touched most buckets.
 
+## Results
+
+`benchmark valley --seed 4242 --sample-count 150` and `benchmark puts`, release builds of a89e2df6 and 0.4.0 in turn on 32 cores. During the third pair the host had other load: the CPUs waited 19 s for 0.4.0 and 109 s for the new build, against 0.1.
+The tenth, the mix and the robot ran at the same time, on eight cores each. A row of 0.4.0 has 2 to 7 requests if it takes over 800 ms. Each run added 30,000 observations, so 0.4.0 refused its third valley.
+
+| 2 million over 240 days; ms | p50 | p99 | p50 of 0.4.0 |
+| --- | --- | --- | --- |
+| The valley | 42, 38, 55 | **58, 51, 85** | 2,466, 2,885, refused |
+| The same at 200,000 | 26, 28, 47 | 33, 34, 81 | 188, 209, 285 |
+| Since 120 days | 33, 30, 35 | 44, 36, 47 | 1,073, 1,150, 1,951 |
+| Since 3 days | 21, 18, 32 | 24, 25, 60 | 29, 29, 43 |
+| Since 1 day | **25, 21,** 29 | 30, 27, 48 | 19, 19, 34 |
+| Since 3 days at 200,000 | **4.4, 4.6, 9.2** | 6.1, 6.0, 20 | 4.0, 3.8, 5.8 |
+| A quiet valley, without a limit | 4.4, 3.1, 3.9 | 6.5, 5.2, 5.5 | 3.3, 3.4, 4.6 |
+| With `include` | 60, 54, 58 | 81, 61, 71 | |
+| Random polygons | 19, 18, 18 | 43, 42, 42 | 969, 814, 674 |
+| Random routes | 34, 32, 35 | 44, 42, 49 | 1,217, 1,148, 1,729 |
+| Just after the imports | 69, 55, 165 | 151, 111, 267 | 2,798, refused, refused |
+| 1 million with 2% each of corrections, wide footprints and strips | 53, 49, 103 | 73, 64, 192 | 2,440, 2,490, 3,568 |
+| A robot with 154,000 payloads | 228, 246, 523 | 283, 287, 587 | 244, 236, 317 |
+| A page of a listing | 28, 27, 37 | 39, 41, 44 | 28, 19, 30 |
+| A page of a STAC search | 28, 28, 39 | 42, 43, 45 | 27, 18, 18 |
+
+| Per second | New | 0.4.0 |
+| --- | --- | --- |
+| Backdated imports | 7,276, 8,531, 2,877 | 7,843, 7,788, 5,452 |
+| Puts of 50 KB, 1 client | 695, 639, 307 | 584, 690, 645 |
+| The same with 16 | 4,303, 4,331, 1,306 | 4,256, 4,453, 4,040 |
+| Puts of 1 MB, 1 client | 346, 367, 204 | 324, 399, 356 |
+| The same with 16 | 1,087, 1,295, 620 | 1,033, 1,239, 1,165 |
+
+On the mix, both releases gave the same counts, shares and first ids. In the two undisturbed pairs, imports and puts are equal within their spread. The smallest queries are 10 to 30% slower; we did not find out why.
+The robot's query raised its memory by 151 to 158 MB, against 88 to 95. With development builds it was 93 MB before this work and 83 at d7001c8e, so the cause may be a later change.
+
+## What remains
+
+- The valley misses its p99 by a few milliseconds, and the first query after a start takes 59 to 78. The longest stage is the scans' selection, on one thread; the depth buffer and the exact test are 30% of a query of scans.
+- After a burst of late rows, queries read them directly until the sealer has rebuilt each run. A small run of late rows per key would avoid that.
+- A robot has no runs, so its limited query is linear. The last change to its pending items was not timed.
+- Listings, searches and exports are unchanged. A page scans windows of 100,000 arrivals, so a filter that matches little inside a busy valley reads the valley's whole history.
+- A station still refuses beyond 2 million matches that are pending, dated in the future or within 5° of a pole. No test reaches that limit; the tests bound the rows that a query holds instead.
+
+## Checks
+
+The seeded histories now also come with up to 80% each of corrections in chains, wide footprints and thin lines, and compare `missing` and `cells`. On 94 further seeds of each kind, 9,024 answers, four differed, each only in scans that a test of points shows to be redundant.
+Of 20 planted defects, the quick tests found 18. The other two, an occluder that misses a route and a chain through a pending correction, got tests of their own.
