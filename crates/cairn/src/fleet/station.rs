@@ -193,7 +193,9 @@ pub fn pull_directory(directory: &Path, connection: &Connection, is_root_only: b
         "Pulled from {:?}. The directory has manifest {manifest_number} and plan {plan_number}.",
         status.node
     ))?;
-    if manifest_number != status.manifest_number || plan_number != status.plan_number {
+    if is_root_only {
+        print_line("Its retractions, areas and plan may differ from the station's; see `cairn fleet diff`.".into())?;
+    } else if manifest_number != status.manifest_number || plan_number != status.plan_number {
         print_line("The directory has changes that the station lacks, which `cairn fleet publish` sends.".into())?;
         print_lines(&report.unpublished_changes)?;
     }

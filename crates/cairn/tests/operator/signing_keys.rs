@@ -205,11 +205,14 @@ fn one_link_brings_a_new_signing_key_and_all_that_it_has_signed() {
     let _north = workspace.install_bundle("north");
     workspace.copy_directory("fleet/bundles/rover", "rover");
     workspace.run_command("fleet delegate --force");
+    workspace.copy_directory("fleet", "outdated");
     fs::remove_file(workspace.0.path().join("fleet/operator.key")).unwrap();
     workspace.run_command(&format!("fleet retract {:064x}", 1));
     workspace.run_command("fleet publish --config north");
     let _rover = workspace.start_node("rover");
     wait_until_applied(&workspace, "fleet", &["rover"]);
+    // This directory is behind the station, and has nothing to publish.
+    assert!(!workspace.run_command("fleet pull --root-only --fleet outdated --config north").contains("station lacks"));
 }
 
 #[test]
