@@ -50,8 +50,6 @@ const MAX_ANSWER_TIMEOUT_MS: u64 = 60_000;
 /// A packet may be overtaken by this much before it counts as lost.
 const REORDERING_MS: u64 = 150;
 const MAX_WINDOW_BYTES: f64 = (64 << 20) as f64;
-/// A window cannot be taken back, so the receiver grants more only once it has measured the round trip.
-const MAX_INITIAL_WINDOW_BYTES: f64 = (4 << 20) as f64;
 
 /// The least round trips that a short dial, a long dial and the answer to a long one assume. quinn repeats two full datagrams after 3, 9
 /// and 21 of them, which with the published round trip would jam a link that is much slower than published.
@@ -322,7 +320,6 @@ impl LinkProfile {
 
     /// Only the dialer sends keep-alives: the acceptor's ACKs prove the other direction.
     pub fn build_transport_config(&self, is_dialer: bool, initial_rtt: Duration) -> Arc<TransportConfig> {
-        let rtt = self.estimate_rtt();
         let probe_interval = self.scale_duration(20_000, 1000);
         let mut mtu_discovery = MtuDiscoveryConfig::default();
         // One size is probed. Packets between the two sizes would save under 0.6% of the link.
@@ -337,7 +334,8 @@ impl LinkProfile {
         let ack_delay = self.scale_duration(75, 25).max(self.compute_serialization_delay());
         let packets_per_ack = compute_packets_per_ack(self.send_rate, self.receive_rate);
         ack_frequency.ack_eliciting_threshold(VarInt::from_u32(packets_per_ack - 1)).max_ack_delay(Some(ack_delay));
-        let receive_window = self.compute_receive_window_bytes(self.receive_rate, rtt).min(MAX_INITIAL_WINDOW_BYTES);
+        // A window cannot be taken back, and the floor of `estimate_rtt` would give a fast cable the largest one.
+        let receive_window = self.compute_receive_window_bytes(self.receive_rate, 2 * self.propagation_delay);
         let keep_alive_interval =
             self.get_idle_timeout().mul_f64(0.4).min(self.scale_duration(MAX_KEEP_ALIVE_INTERVAL_MS, 1200));
 
