@@ -407,6 +407,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [Rebuilding every station's index dropped recent pending headers](rebuild-drops-pending-headers.md)
 - [An index rebuild forgot a missing segment file](rebuild-forgets-missing-segment.md)
 - [A passing read error during a rebuild hid lost puts](rebuild-skips-unread-losses.md)
+- [A station that lost payloads with its index claimed their hazards](rebuild-hides-lost-headers.md)
 - [Receipts for payloads that a station cannot read](receipts-in-an-outage.md)
 - [A range that an undelivering satellite confirmed again was never saved](reconfirmed-range-is-never-saved.md)
 - [Copying the bundle again changed a store's nonce and broke its lock](recopied-bundle-changes-store-identity.md)
