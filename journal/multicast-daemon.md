@@ -75,5 +75,34 @@ Between network namespaces on a bridge, IPv4 and IPv6 multicast and IPv4 broadca
 A stranger answered every datagram with a repeat, a renumbered copy and random bytes, and the satellite's bytes left no room for a repair. A satellite of 0.4.0, one that was killed in mid-transfer, a path of 1,280 bytes,
 the address 255.255.255.255 and a link-local IPv6 group were tried once each, and every robot got everything.
 
+### Independent tests
+
+That late pass did not recur. At the same speed and sizes, under loads of 60 to 125, one run each:
+
+| | First payloads; the latest, s | The emulator's largest lag, ms |
+| --- | --- | --- |
+| 40 robots and 12 satellites for 1.2 h | 200; 10.4 | 69 |
+| One pass, in which 17 robots start at once | 82; 4.0 | 25 |
+| That pass by unicast | 82; 4.5 | 15 |
+
+At that speed, 20 s are 1.7 real seconds, so a stall of the host remains the likely cause, but is not shown.
+
+Four robots in network namespaces fetched 23 payloads, 18 MB in all, over a beam of 8 Mbit/s, once per row. In most rows, the bridge dropped the group's datagrams to a random robot for 50 to 100 ms at a time. Every listed payload had the right bytes.
+
+| Fault | Until all had everything, s |
+| --- | --- |
+| None, and no drops | 20 |
+| Drops of up to 1.3 s | 35 |
+| Puts on two robots discard their downloads; the other two count | 28; each put took 0.1 s |
+| Uploads of 32 MB to a satellite of 30 MB | 29 |
+| A robot cannot join the group, and no drops | 39 |
+| Two satellites, with their own groups; with one address | 24; 23 |
+| A robot pauses for 4 s | 28 |
+| Five new plans change or remove the beam | 40 |
+| The satellite is killed twice, and has three different keys | 48 |
+| Every payload is damaged on the satellite's disk | No link closed, but the satellite did not fetch them again within 100 s of the same link. By unicast it did not either. |
+
+No run showed an eviction of a payload whose multicast had started, or an unreadable repair. Two satellites each deliver a part that the other does too: the robots stored up to 21% more than 18 MB.
+
 **A wrong guess.** The first link tests expected one new payload on an idle beam to be multicast. The core then ranked jointly only after a poll had found grants, so the first robots to grant got it by unicast:
 eight robots took 3.5 to 4.5 copies of three payloads.

@@ -62,7 +62,7 @@ A robot of 0.4.0 kept its claims after a new plan, and lost them after a retract
 
 ## A thief who does not use the commands
 
-The claim that each delegable page "can be undone completely" assumed that nodes survive it. Only the operator's commands limited its values. An independent test signed 23 kinds of page with the signing key, handed each to a station of five real nodes,
+The claim that each delegable page "can be undone completely" assumed that nodes survive it. Only the operator's commands limited its values. An independent test signed over 20 kinds of page with the signing key, handed each to a station of five real nodes,
 restarted them all, and then followed the manual. Four kinds stopped the fleet for good, because a node that fails at each start never receives the replacement:
 
 | Page | Effect |
@@ -87,7 +87,8 @@ The manual's steps also worked from a directory of before the first delegation, 
 
 ## Limits
 
-Until the replacement arrives, a thief can hide hazards, and can sign content that is large or costly. A node whose disk and `received.records` are both lost trusts the key of its bundle until its next link.
+Until the replacement arrives, a thief can hide hazards, and can sign content that is large or costly. 15,000 areas of 750,000 cells each around two robots blocked their drivers for over a minute after each start, at 500 MB and rising, when we stopped them.
+The stations took the replacement, and the robots took it at once from a new `manifest.records`. A limit on overlap would fix that, but must hold for existing fleets, and was not built. A node whose disk and `received.records` are both lost trusts the key of its bundle until its next link.
 A backup from an earlier generation signs lower numbers, so in a pull its change of a value loses to any of a later generation, whichever came first.
 Keys do not expire, because no check may read a clock.
 
