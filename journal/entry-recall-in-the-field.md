@@ -81,3 +81,8 @@ Both runs broke promise 4, for 31 and 170 first payloads: 20 s was under a real 
 - The first alert fired for each robot with a blind entry. Both runs had 4 in 75, so a fleet of 400 would always have had about 18 alerts. It now goes by the share.
 - A report leaves at the start of a pass, so its last pass showed nothing of its whole planned volume, and a dock's contact showed terabytes. The station now counts an open pass until the report.
 - An evaluation reads every row of its area from the last ten half-lives, and not the pruned runs of a query. It takes at most a quarter of one core. Its time on a long history is not measured.
+
+## A report at the end of a pass
+
+The size of a report at first followed the *remaining* volume of its link. One that fell due in a pass's last second had 400 bytes, and replaced a full one at the stations, which then showed only the last 15 passes.
+The process test of this entry failed on that in a loaded run. The size now follows the whole contact.

@@ -68,7 +68,7 @@ pub fn update_report(services: &mut Services) {
     let now = get_corrected_time(services);
     let Services { context, links, inventory, records, field_log, .. } = services;
     let uplinks = links.iter().filter(|link| link.peer_role() != Role::Robot);
-    let pass_bytes = uplinks.map(|link| link.budget().get_planning_bytes(context.now)).min();
+    let pass_bytes = uplinks.map(|link| link.budget().get_contact_bytes()).min();
     let Some(pass_bytes) = pass_bytes.filter(|_| field_log.poll_report(context.now)) else { return };
     let own = inventory.iter_items(inventory.custody()).filter(|item| item.alias.stream.source() == context.id());
     let confirmed_at = records.get_activity(context.id()).demand_issued_at;

@@ -305,6 +305,11 @@ impl LinkBudget {
         (remaining_ms as f64 * self.published_rate) as u64
     }
 
+    /// Returns what all the air time carries in the whole contact, or in 15 minutes.
+    pub fn get_contact_bytes(&self) -> u64 {
+        (self.duration_ms.min(MAX_PLANNING_MS) as f64 * self.published_rate) as u64
+    }
+
     pub fn get_limits(&self, now: Timestamp) -> LinkLimits {
         let max_transfer_bytes = if self.is_terrestrial {
             // The measured rate dips while offers are declined, and short ranges would keep it low.

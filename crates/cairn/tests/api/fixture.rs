@@ -91,6 +91,10 @@ impl TestNode {
         if let Some((stop_sender, thread)) = self.running.take() {
             drop(stop_sender);
             thread.join().unwrap();
+            // A thread that measures an entry keeps the store open until it ends. In a real node, the process's exit ends it.
+            if let Ok(directory) = std::fs::File::open(self.operator.get_bundle_directory("local").join("data")) {
+                directory.lock().and_then(|()| directory.unlock()).unwrap();
+            }
         }
     }
 
