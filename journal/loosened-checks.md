@@ -42,3 +42,11 @@ A verdict rests on reading unless it names a run or a test.
 | CI does not run the fuzzers | Confirmed | They are not repeatable, and need a nightly compiler. `scripts/lint` compiles them. Four minutes of each, 658,042 inputs of `formats` and 59,988 of `messages`, found nothing. |
 
 With these changes the search reports no violation of the tightened rules in 2,800 seeds. Each named test that tightens the checker fails on the one before it.
+
+## The failed sync of the index's log
+
+87ab872b let `failed_sync_drops_index_log` repeat its commit until one failed. A reviewer, a model, counted three successful commits first, and those synced the import that the variant needs unsynced.
+So the case still failed on 0.4.0, which needs no repetition, but no longer tested that trigger on the new code. Each attempt now imports further observations first.
+Filling the log's file beforehand did not make the first commit fail, on either release.
+
+The same review found that no test asserts that a station's dispatcher chooses the pruned ranking (a70af6ac). That is open.

@@ -2,7 +2,7 @@
 
 ## 15365ee against 051559b (idle 32-core EPYC machine, alternately, each commit's own release profile, runs in order)
 Real processes, except `simulate`. Every part exited 0. The simulation and the three query commands ran concurrently on 8 separate cores each; puts and the pass ran alone.
-Queries: `--sample-count 200`. Pass: issue 21's command with `--seed 51 --satellite-cpus 28-31`, robots on tmpfs, satellite on disk. Simulation: `reference`, seed 51, 6 hours, 8 threads.
+Queries: `--sample-count 200`. Pass: the comparison's command with `--seed 51 --satellite-cpus 28-31`, robots on tmpfs, satellite on disk. Simulation: `reference`, seed 51, 6 hours, 8 threads.
 
 | | 051559b | 15365ee |
 | --- | --- | --- |

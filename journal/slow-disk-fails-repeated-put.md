@@ -1,6 +1,6 @@
 # A repeated put got 503 from a healthy but slow disk
 
-Suspected by the lead developer, and shown on real nodes by a tester of the clients; both are models. A wiped robot got its own observation back from a satellite, and its client repeated the put. With syncs of 4 s,
+Suspected by a model, and shown on real nodes by a tester of the clients; both are models. A wiped robot got its own observation back from a satellite, and its client repeated the put. With syncs of 4 s,
 the answer was "the change could not be synced to disk". Nothing was lost, and a retry worked.
 
 **Cause.** A repeat is acknowledged only once its copy is durably in custody. The put waited 2 s for that, and took the timeout for a failed sync.

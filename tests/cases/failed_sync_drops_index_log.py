@@ -7,8 +7,12 @@ the station goes on. In the other, it is killed and started with the failed comm
 from disk_support import *
 
 directory, robot, north, south = create_station_fleet(get_base_port(25310), 10**11)
-put_observations(robot.start(), 2, 1000)
-robot.stop(signal.SIGTERM)
+# Each copy of the robot has further observations, so importing it makes unsynced commits.
+robot_copies = [f"{directory}/robot-copy-{index}" for index in range(16)]
+for robot_copy in robot_copies:
+    put_observations(robot.start(), 2, 1000)
+    robot.stop(signal.SIGTERM)
+    run_tool("cp", "-a", "--sparse=always", robot.bundle, robot_copy)
 
 
 def send_intent(station, name):
@@ -23,15 +27,18 @@ def keeps_intent(name, station, is_killed):
     disk = LoopDisk(directory).mount_as_data_directory(directory, name)
     station.start()
     time.sleep(1)
-    disk.discard_free_blocks()
-    if not is_killed:
-        require_setup(run_command("import", robot.bundle, *station.get_arguments()).returncode == 0, "an import")
-    disk.set_failing(not IS_CONTROL)
-    # The file system may have reserved some blocks for the log, which are not discarded.
     expected_names = {"acknowledged"}
-    while not IS_CONTROL and (status := send_intent(station, intent_name := f"early-{len(expected_names)}")) < 500:
-        require_setup(status == 200 and len(expected_names) < 30, "a commit to fail")
-        expected_names.add(intent_name)
+    # The file system may have reserved some blocks for the log, which are not discarded. So an attempt can succeed.
+    for index, robot_copy in enumerate(robot_copies):
+        disk.set_failing(False)
+        disk.discard_free_blocks()
+        if not is_killed:
+            require_setup(run_command("import", robot_copy, *station.get_arguments()).returncode == 0, "an import")
+        disk.set_failing(not IS_CONTROL)
+        if IS_CONTROL or (status := send_intent(station, f"early-{index}")) >= 500:
+            break
+        require_setup(status == 200 and robot_copy != robot_copies[-1], "a commit to fail")
+        expected_names.add(f"early-{index}")
     if is_killed:
         station.stop()
     disk.set_failing(False)
