@@ -22,7 +22,7 @@ The set is the 154 in which the starting build, or 0.4.0 on the 900 that it ran,
 
 - While a station is the only one that runs, or for 16 cycles after a loss while at most four run, it loads each satellite with up to 4,096 held copies per plan, whatever the receipts.
   They are spare, and displace only unreserved cache. Each satellite gets its own sample.
-- Satellites send exposed copies to robots first too, up to 1,024 each with one and with two holders, and neither the robot's stock nor its uplink limits them.
+- In a fleet of at most four stations, satellites send exposed copies to robots first too: the smallest, in half of a pass, of up to 1,024 each with one and with two holders. Neither the robot's stock nor its uplink limits them.
 - Only a transfer that the peer acknowledges counts as an upload. A robot that uses a carrier takes the air time for its relays like any other.
 
 | Variant | Lost in the set | Sum of square roots | 38200633, run seeds 38200633 to 38200638 |
@@ -39,15 +39,44 @@ The set is the 154 in which the starting build, or 0.4.0 on the 900 that it ran,
 | At most three, and satellites spare their smallest copies in a quarter of the store (not kept) | 21,383 | 890 | 306 at the first |
 | At most four, without the exposed copies | 20,979 | 871 | 307 at the first |
 | At most four, with 1,024 exposed copies | 20,353 | 854 | 73 to 86 |
-| **That, and the air time (kept)** | **20,177** | 841 | 73 to 83 |
+| That, and the air time | 20,177 | 841 | 73 to 83 |
+| **That, with exposed copies in only half of a pass (kept)** | **20,506** | 854 | 79, 20, 73, 87, 18, 20 |
 
-Recall in the set rose from 0.2825 to 0.2847, and refused captures went from 8,866 to 8,831; 0.4.0 refuses 8,763.
+The last two rows also include other changes of the core. Recall in the set rose from 0.2825 to 0.2860, and refused captures went from 8,866 to 8,862; 0.4.0 refuses 8,763.
 The fault search draws at most four stations, so we have no evidence for larger fleets, where backup copies would replace the satellites' unreserved cache for a very unlikely event.
 
 **Wrong guesses.** We expected the limit on relays to be the whole cause, and it explains 2% of the set's losses. A first version counted holders as a station does, so that a satellite took a copy with two receipts for safe, and 38200633 lost 416.
 Sparing small copies on satellites also brings that seed to 50 on average. It gains 4% in the set, favours exactly the generator's bursts, and takes space from relays and intents, so we left it out.
 
-**38200633 still loses more than with 0.4.0,** 77 against 55 on average. Before any loss, 0.4.0 fills the downlink of robot-0 with relays that it cannot pass on, in place of prefetch, and those copies happen to survive.
+**38200633 now loses 50 on average, and 55 with 0.4.0;** at its own run seed it loses 79 against 17. Before any loss, 0.4.0 fills the downlink of robot-0 with relays that it cannot pass on, and those copies happen to survive.
+
+**Unbounded exposed copies broke two tests,** which the tuning set could not show.
+
+- In the gate's `degraded`, recall fell from 0.716 to 0.654, because satellites relayed 18 GB to robots in place of 1.8. With twelve stations, a satellite mostly lacks only the receipts. Leaving out copies without any receipt gave 0.685.
+  Large fleets are now exempt, and it is 0.716 again. A small fleet still gives up to half of a robot's downlink to exposed copies while a station recovers; we have not measured that at the mission's rates.
+- Regression 329626 lost an old payload of 1.7 MB that the checker calls avoidable, at 3 of 48 run seeds. Exposed copies had probably taken the passes that used to bring it to a robot.
+
+| Share of a pass for exposed copies | 329626: lost, runs blamed | 109483: lost, runs under rule A | 38200633 |
+| --- | --- | --- | --- |
+| None | 19, 0 | 1,259, 15 | 286 to 312 |
+| A quarter | 31, 0 | 753, 2 | 158 to 166 |
+| **Half** | 20, 0 | 595, 0 | 18 to 81 |
+| All | about 30, 3 | 467, 0 | 73 to 83 |
+
+We chose the half on these three scenarios, so they are no evidence for it, and 329626 can still [fail by chance](last-copies-in-custody.md).
+
+## On unused seeds
+
+0.4.0 wrote the scenarios of seeds 38300000 to 38302999, and `tools/losses/count_losses.py` simulated each once with both builds. The new one is the kept design on 461e3af9. This is the only measurement of that range.
+
+| | 0.4.0 | Backup copies | Paired standard error |
+| --- | --- | --- | --- |
+| Saved, and without a copy at the end | 269 | **146** | 51 |
+| Refused captures | 9,436 | 9,480 | 32 |
+| Saved | 517,535 | 517,519 | 46 |
+| Entry recall | 0.4262 | 0.4289 | 0.0005 |
+
+Losses fell in 19 scenarios, and rose in 4, by at most 2. Three scenarios have 84 of the difference. We did not repeat the range from 38200000.
 
 ## Regression 109483
 
@@ -60,6 +89,7 @@ That order is intended. What was avoidable is that these observations had no oth
 | Starting build, also with backup copies alone | 2,781 | 1,259 | 15 | 0 |
 | Exposed copies from satellites | 2,868 | 466 | 0 | 22 |
 | That, and the air time | 2,965 | 467 | 0 | 0 |
+| That, in half of a pass (kept) | 2,873 | 595 | 0 | 0 |
 
 ## What remains
 
