@@ -73,3 +73,14 @@ The triangulation is 60% of a small cloud's 0.8 s, and Qhull two thirds of that.
 
 Three ingests on three cores took 20 CPU seconds for a cloud of 0.9 MB, against about 1. SciPy calls LAPACK once per triangle, and OpenBLAS's idle threads spin between the calls; on 32 cores the process had 63 threads.
 The commands now set `OPENBLAS_NUM_THREADS` before their imports. The library leaves it to its caller.
+
+## Cost
+
+Measured with `/usr/bin/time cairn-ingest PATH` against a real node, on synthetic files and a busy x86-64 virtual machine. A start adds 1.2 s.
+
+| Input | CPU time | Peak memory |
+| --- | --- | --- |
+| LAZ, 1.2 MB, 3 ha | 0.8 s | 230 MB |
+| LAZ, 186 MB, 30 million points, 1.5 km² | 75 s | 440 MB |
+| Elevation GeoTIFF, 268 MB, 4 km² | 13 s | 520 MB |
+| MCAP, 361 MB | 5 s | 450 MB |
