@@ -491,3 +491,32 @@ A model that wrote the changes of [the wiped holder](wiped-holder-escapes-claim.
 | --- | --- | --- |
 | `--object-storage` | 5102, which had failed | 824 |
 | Upgrade from 0.4.0, `--backbone chain` | 6101 | 463 |
+
+## Eleventh audit
+
+A model that wrote none of the code ran `tools.audit` on 472350d6 (dev profile), each seed once, on 10 shared cores at a load average of 27 to 89. No run lost or altered an observation, or gave a wrong answer.
+Later commits, among them further changes to the rebuild, exposed copies and the receive window, were not run. The audit has no beam, multicast or signing key.
+
+| Workload | Seed | Result |
+| --- | --- | --- |
+| Upgrade from 0.4.0 | 3301 | Passed all 26 checks |
+| `--object-storage --backbone chain` | 3302 | **Failed `check_first_payload`** in 2 of 89 passes |
+| `--backbone none` | 3303 | Passed all 26 checks |
+
+**Deferred deletions stopped a full satellite's uploads.** Satellite-1 took no upload from 2,000 to 2,029 s, while it sent downloads and answered requests, so the host was not the cause. Queries had listed 101 of its payloads
+until 1,980.8 s, and omitted them from 1,986.9 s: a station's load had evicted them. The driver defers the deletion of listed payloads for up to 3.2 s of *real* time, which is 48 s at the audit's speed of 15, and offers wait for pending deletions.
+All 101 were deleted at 2,029.2 s, and the four robots' uploads started within 0.4 s. At real speed the wait is at most 3.2 s; that follows from the constant, and was not run. Release 0.4.0 has the same deferral.
+It is not fixed, and the check is unchanged. Evicting unlisted cache in place of deferred deletions should end it.
+
+### Tests and checks that changed
+
+| Change | As strict? |
+| --- | --- |
+| 87ab872b: the case of a failed sync repeats its commit until one fails. | **No.** Three commits succeeded first, and synced those that had to be unsynced. 8fb4d779 restores that: the case passes, and both its variants fail on 0.4.0. |
+| a70af6ac: the test of a limited query's work calls the pruned ranking directly, and the long history has 50,000 observations. | **No.** No test asserts that a station chooses pruning, and before 45,000 rows are sealed both compared answers can be exhaustive. |
+| c826463f: a simulated link that is full is excused across a beam. | Stricter for idle and half-duplex links. A full link has no time limit, even if its bytes rank lower, and the divider under test decides that it is full. Only a directed test guards a long payload that holds a slow link. |
+| c826463f: rule B treats a beam as one channel. | Stricter on a quiet beam. Looser where other links exceed an equal share, and at a contact's edges, where a whole interval's load counts against a part of it. |
+| cb36934c: a lower transfer counts only until the overtaken one starts. | Looser, and right: it cannot delay that start by more. |
+| 10f8094c: corrections are compared only for listed observations. | Looser, but an answer uses no others. |
+| 250baf20 removes a test with its function. The operator tests' start accepts any node name. | Negligible |
+| 954b8a94, 01940bd7, 6309cc11, and the beam's floor of 0.54 | As strict or stricter |
