@@ -38,6 +38,10 @@ We did not measure them one by one. Six uploading robots under 273 kbit/s, for 2
 
 At 10% loss each ACK lists more gaps, and so exceeds the 72 bytes that the interval assumes. The link test, with 16 robots behind the emulator, gives 3.3%.
 
+The hold now grows with the size of the last ACK. Its own gain is small. The link test with six robots under 273 kbit/s gives 3.9% at 10% loss with it and without, and 3.3% at 0.5%.
+With real processes and no downloads, all of the satellite's bytes in a pass of 60 s, control messages and handshakes included, fell from 8.9 to 8.4% of the beam at 10% loss, and from 7.2 to 7.0% at 0.5%.
+We did not repeat the table's own measurement, whose method was not kept.
+
 ## One bucket for all wire bytes
 
 A queue of datagrams in front of the socket would also hold the rate, but QUIC would take the wait for a round trip, and the ACKs in it would be stale. Instead a connection is not asked for packets while the bucket is empty.

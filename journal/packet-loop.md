@@ -72,3 +72,53 @@ A finished transfer did not wait for its commit, so 16 fast links with payloads 
 A link waits for an entry as it does for a write: after 10 s it drops payloads, so that control messages keep flowing.
 
 Only transfers of links wait for a common commit, and only if the last was under 50 ms ago. Delaying every write would limit an import, which waits for each, to 20 a second.
+
+## What the loop had cost fast links
+
+`tests/measure_direct_upload.py` uploads over loopback, without the emulator. On a loaded machine, the loop carried 1.2 to 2.3 Gbit/s against 1.7 to 2.6 with 0.4.0, and its receiver took 111 to 160 MB against 76 to 103.
+
+| Cause | Change | Evidence |
+| --- | --- | --- |
+| A round read all that waited, so the stream's reader wrote one block per round, and the backlog filled the window. | Without a tick, a round reads about 256 KB, and copies no payload into chunks. | 1.46 to 2.05 Gbit/s into a station, loaded |
+| The window followed the published rate, with a round trip of at least 10 ms. | The published rate counts with the least round trip, and a reader with a backlog widens no window. | Not measured alone |
+| A satellite returned freed pages at once, and faulted them in again. | Only a crowd of slow links does. | 1.2 and 1.4 against 2.0 and 2.2 Gbit/s, loaded |
+| Outside the plan, the window grew only while half of it was in flight. It is paced over 10 ms, so a faster node had less in flight. | On such a link, the packets of the last 10 ms count. | 0.2 to 0.3 against 3.2 to 3.5 Gbit/s, idle. Load had hidden it. |
+
+On an idle machine, three runs each, the upload now has 3.6 to 3.8 Gbit/s against 2.6 to 3.0, with a receiver of 69 to 95 MB against 68 to 100.
+Outside the plan the receiver takes 61 to 64 MB against 40 to 43, at three times the rate.
+
+Three rows of the benchmarks' table of links had seemed worse, but their old cells were of 0.3.0. Side by side with 0.4.0 on a loaded machine, no row is lower by over 0.001, except one:
+at 150 Mbit/s, 600 ms and 10% loss, a development build gave 0.86, 0.88 and 0.90 against 0.89 to 0.90. We do not know the cause. The row of the clean link was not repeated.
+
+A review of the loop for stalls and lost wake-ups found the unplanned window, the windows that an overloaded node widens by its own delays, and a widened window that waited for the next packet to be announced.
+
+## A second round for the crowd
+
+An idle machine, passes of 25 s, three runs side by side, with one change reverted or added in each. Differences under 0.02 cores and 10 MB are noise.
+
+| Variant | Cores | MB |
+| --- | --- | --- |
+| The next four changes together | 0.52, 0.52; alone 0.49 | 158 to 162 |
+| Without: input waits for the link's burst | 0.54 | 153 |
+| Without: slow links commit every 200 ms, except at a contact's end | 0.54 | 154 |
+| Without: a link's datagrams share buffers | 0.55 | 151 |
+| Without: freed pages stay for 10 ms | 0.54 | 145 |
+| Without all four | 0.61, 0.61 | 133, 140 |
+| Added: a tick of 28 ms. We took 25, for a link's queue of 100 ms. | 0.49 | 161 |
+| Added: writes of headers also wait 200 ms. Not kept. | 0.52, 0.53 | 155, 156 |
+| The first runs in a fresh virtual machine, whose pages are untouched | 0.73 to 0.75 | 152 to 172 |
+
+Then came a pool of 8 KB buffers for both directions, reads ahead of writes, and pages that a crowd returns at once again. We could not measure those one by one.
+In passes of 40 s, alternating with 0.4.0:
+
+| Code | Cores | MB | Goodput up, down |
+| --- | --- | --- | --- |
+| 0.4.0 | 1.40, 1.30, 1.30 | 163, 164, 161 | 0.930, 0.929 |
+| d7eb7d15 | 0.53, 0.50, 0.49 | 137, 137, 138 | 0.928 to 0.932, 0.926 to 0.928 |
+| The same, 400 robots on one core, one run | 0.99 | 538 | 0.83, 0.60 |
+
+All three targets are still missed. Wrong guesses: that the pool would remove the allocator's slack, and that reads ahead of writes would save the downloads of a saturated satellite. Before those two, 400 robots had 0.86, 0.60 and 425 MB in a pass of 25 s.
+
+A sampled heap profile of 180 robots had 68 MB live: about 22 of outgoing payload, 14 of incoming, 12 of the state machine, and the rest in QUIC and the tasks. The executable adds 28.
+So 100 MB needs less live payload too. The slack is spread over 40 size classes, in the pages of ten threads.
+Next, in this order: find what a saturated satellite holds, and why it sends less than it receives; fewer blocking threads; dropping committed payloads from the page cache, for the untouched pages.
