@@ -70,6 +70,7 @@ fn persisted_entries_of_the_first_release_restore() {
     robot.pass_record(SATELLITE, &sign_incarnations(STATION, 10, &[7, 8], &[6]));
     robot.entries.remove(&EntryKey::IssuedDemands.to_bytes()).expect("the link's demand had the intent");
     robot.entries.remove(&EntryKey::Carried.to_bytes()).expect("the start has stored its time");
+    robot.entries.remove(&EntryKey::FieldLog.to_bytes()).expect("the report has stored the pass");
     assert!(robot.entries.keys().eq(original.keys()) && robot.entries != original);
     assert!(robot.list_offered().contains(&(1, TransferClass::Spare)));
 }
