@@ -340,6 +340,8 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [Many failing packs hid a later outage](many-failing-packs-hide-outage.md)
 - [A robot that could not write kept its claim after an undone retraction](marks-outlive-undone-retraction.md)
 - [Measuring release 0.4.0, and its open failures](measurements-0.4.0.md)
+- [Measuring 0.5.0 at full size](measurements-0.5.0.md)
+- [Benchmarks of 0.3.0 and 0.4.0](benchmarks-0.3.0.md)
 - [A station that lost a segment file raised no alert](missing-segment-raises-no-alert.md)
 - [A mount hid the packs of a stopped station](mount-hides-packs-of-stopped-station.md). Superseded by [archive-confirmation](archive-confirmation.md).
 - [A named payload waits on a satellite that is full of relays (open)](named-payload-waits-behind-relays.md)

@@ -1,0 +1,39 @@
+# Measuring 0.5.0 at full size
+
+All figures are simulated, one run each, from the independent generator and scorer. Seeds 7301 to 7303 were not used in tuning. [docs/benchmarks.md](../docs/benchmarks.md#entry-recall) has the main table.
+
+| Rows of that table | Commit |
+| --- | --- |
+| `ring` | 4c96ac1f |
+| The other ground networks, `field` and `bent-pipe`; every `archive-only` but those below | 63f73a97, which precedes the [backup copies](backup-copies.md) and robots' reports |
+| The beams and `no-backbone` | a89e2df6, which precedes the last changes of joint plans and exposed copies |
+| `archive-only` of `field`, `no-backbone` and `bent-pipe`. The beams' guards use that of `field`; we ran none with a beam. | 0.4.0 |
+
+| Saved share of `archive-only` | `field` | `ring` | `cut-station` | `degraded` | `degraded-mesh` | `crosslinks` |
+| --- | --- | --- | --- | --- | --- | --- |
+| Seed 7301 | 0.8793 | 0.8796 | 0.8851 | 0.8757 | 0.8472 | 0.8884 |
+| Seed 7302 | 0.8569 | 0.8573 | | 0.8543 | | 0.8608 |
+
+CPU minutes on a loaded machine: `field` 30, `degraded-mesh` 38, `cut-station` 50, `degraded` 51, `crosslinks` 69, `beam` 39, and chosen `beam` 46 to 50. Crosslinks carried 1.9 times the captured bytes.
+Before the [joint plans](beam-joint-plans.md), seed 7303 gave `beam` 0.666 granted and 0.808 chosen, and both runs broke the beam's order. We did not repeat that seed.
+
+## A dead station near the robots
+
+In `degraded-mesh` of seed 7301, the dead station is the one in the western Arctic, which satellites meet just before the robots. The cleared share falls from 0.893 to 0.705, where seed 61 lost 0.015.
+We first suspected the wipe and the restarts, but the loss is even over the whole second day. The share of entries that any claim could reach within the hour, over the contacts that worked, explains it:
+
+| Route of the claim | `field` | `degraded-mesh` |
+| --- | --- | --- |
+| Measured: entries whose claim is under an hour old | 0.895 | 0.707 |
+| Ceiling: station, satellite, robot | 0.906 | 0.738 |
+| Ceiling: also from robots back to satellites | 0.961 | 0.952 |
+
+Claims are a median 130 s older than the first ceiling allows, which is worth 0.01 to 0.03. So only claims that robots pass on can meet the aim of 0.03 below `field`.
+A robot's claim covers only its own ground, so a few robots would have to carry the whole fleet's recent headers, about 1 MB per orbit. Joining their claim to a satellite's older one is
+[unsound without the station's aliases](history-by-holdings.md#who-carries-the-history). We have not built it.
+
+The same run misses the guard, with 0.966. Robots upload as much as in `field`, so the shortfall arises after the satellites; we did not trace it.
+
+## Late copies without terrestrial links
+
+`no-backbone` has 30 late observations on seed 7301, where 0.4.0 has 4; on seed 7302, 0.4.0 has 34. The three that the report names all had a route through robot-33 and satellite-48 to station-1, and were 13 to 140 s late. We did not trace them.
