@@ -37,3 +37,9 @@ The same run misses the guard, with 0.966. Robots upload as much as in `field`, 
 ## Late copies without terrestrial links
 
 `no-backbone` has 30 late observations on seed 7301, where 0.4.0 has 4; on seed 7302, 0.4.0 has 34. The three that the report names all had a route through robot-33 and satellite-48 to station-1, and were 13 to 140 s late. We did not trace them.
+
+## Open failures
+
+- **Fault search,** db4bb1c5: 3 of the 2,000 seeds from 39500000 fail. 39500726 has a first upload after 35 s. 39501970 and 39501977 exceed a contact's capacity, by 2% and 19%. None is traced.
+- **`rebuilding_station_counts_as_unheard`** failed once in a full test run of 994e5133, and passed in the previous run and in 48 repeats alone. The robot had a new claim of the rebuilding station, which the test forbids.
+  That answer listed all five hazards, so it was true. We suspect that their headers reached the second station although the test had isolated it, but have not shown that.
