@@ -90,7 +90,7 @@ pub async fn get_payload(
     {
         result = api.node.run_on_store(read_payload).await?;
     }
-    result?.ok_or_else(|| build_not_held_error(id))
+    result?.ok_or_else(|| build_not_held_error(&api.node, id))
 }
 
 struct Download {

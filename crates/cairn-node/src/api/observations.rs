@@ -99,17 +99,12 @@ async fn find_envelope(node: &NodeHandle, id: ObservationId) -> ApiResult<(State
     for envelope in find_held_envelopes(node, id).await? {
         copies.push((convert_state(node.get_custody_state(envelope.alias()).await?), envelope));
     }
-    copies.into_iter().max_by_key(|(state, _)| *state).ok_or_else(|| build_not_held_error(id))
+    copies.into_iter().max_by_key(|(state, _)| *state).ok_or_else(|| build_not_held_error(node, id))
 }
 
 /// Returns the envelopes under which `id` is held, also by a packed copy that is replacing a damaged one.
 pub async fn find_held_envelopes(node: &NodeHandle, id: ObservationId) -> ApiResult<Vec<Envelope>> {
     let envelopes = node.run_on_store(move |store| store.find_envelopes(id)).await??;
-    if envelopes.is_empty() && node.store().is_rebuilding() {
-        let detail =
-            format!("this station is rebuilding its index, and cannot tell whether it holds id {id}; ask another");
-        return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, detail));
-    }
     if envelopes.is_empty() { wait_for_packed_copy(node, id).await } else { Ok(envelopes) }
 }
 
@@ -139,7 +134,13 @@ fn convert_state(state: CustodyState) -> State {
     }
 }
 
-pub fn build_not_held_error(id: ObservationId) -> ApiError {
+/// Returns status 404 for an `id` that was not found, or 503 if the index may only lack its row.
+pub fn build_not_held_error(node: &NodeHandle, id: ObservationId) -> ApiError {
+    if node.store().is_rebuilding() {
+        let detail =
+            format!("this station is rebuilding its index, and cannot tell whether it holds id {id}; ask another");
+        return ApiError::new(StatusCode::SERVICE_UNAVAILABLE, detail);
+    }
     ApiError::new(StatusCode::NOT_FOUND, format!("id {id} is not held here; another node may hold it"))
         .with_field("id", Some(id.to_string()))
 }

@@ -150,7 +150,7 @@ pub async fn get_item(api: Api, origin: Origin, Segment((kind, id)): Segment<(St
     let id = id.parse().map_err(|error| ApiError::new(StatusCode::NOT_FOUND, error))?;
     let envelopes = find_held_envelopes(&api.node, id).await?;
     let envelope = envelopes.first().filter(|envelope| envelope.header().metadata.kind == kind);
-    let envelope = envelope.ok_or_else(|| build_not_held_error(id))?;
+    let envelope = envelope.ok_or_else(|| build_not_held_error(&api.node, id))?;
     let now = api.node.now();
     let corrections = api.node.run_on_store(move |store| read_corrections(store, [id], now)).await??;
     Ok(encode_geojson(build_item(&origin, &api.node.get_snapshot().fleet, envelope, &corrections)))
