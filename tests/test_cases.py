@@ -1,4 +1,4 @@
-"""Runs each script of tests/cases, which applies one fault to real nodes, in a network namespace of its own.
+"""Runs each script of tests/cases, which applies one fault to real nodes, in network and mount namespaces of its own.
 
 A script takes the executable's path. It exits with 0 if the nodes behave, with 1 if they do not, and with 2 if its
 set-up fails. `CONTROL=1` leaves its fault out. tests/cases/open_bugs.toml names those that are expected to fail.
@@ -36,7 +36,8 @@ def run_script(name: str) -> tuple[int, str]:
         "CAIRN_SOURCE": str(REPOSITORY),
         "MINIO_BINARY": shutil.which("minio") or str(REPOSITORY / ".s3-server/bin/minio"),
     }
-    isolation = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+    # A new mount namespace copies the visible mounts, and so would keep another script's file system after its `umount`.
+    isolation = ["unshare", "--net", "--mount", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
     with tempfile.TemporaryFile("w+", errors="replace") as log:
         command = [*isolation, sys.executable, str(CASE_DIRECTORY / f"{name}.py"), CAIRN]
         process = subprocess.Popen(
