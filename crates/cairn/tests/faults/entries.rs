@@ -18,9 +18,8 @@ async fn wait_for_entry(station: Node<'_>, robot: Node<'_>, is_expected: impl Fn
 
 #[tokio::test]
 async fn recall_is_final_once_the_earlier_captures_have_arrived_and_a_blind_entry_has_its_cause() {
-    let fleet = Fleet::start(build_scenario(4, 1, 2)).await;
+    let fleet = Fleet::start_with_isolated(build_scenario(4, 1, 2), &["robot-1", "robot-3"]).await;
     let [source, late_source, supplied, blind, _, station, other_station] = fleet.get_nodes();
-    [late_source, blind].into_iter().for_each(|robot| fleet.isolate_node(robot));
     let isolated_s = fleet.0.get_time_s();
     let ids = source.put_captures(0..15).await;
     late_source.put_captures(15..20).await;

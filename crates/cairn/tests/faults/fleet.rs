@@ -137,8 +137,25 @@ impl Fleet {
     }
 
     pub async fn start_with_plan(scenario: Scenario, published_contacts: Option<Vec<ContactRow>>) -> Self {
-        let options = ClusterOptions { speed: SPEED, published_contacts, ..ClusterOptions::new(EXECUTABLE) };
-        Self(Cluster::start(scenario, options).await.unwrap())
+        Self::start_with_options(scenario, ClusterOptions { published_contacts, ..ClusterOptions::new(EXECUTABLE) })
+            .await
+    }
+
+    /// Starts the nodes `isolated_names` after their isolation. [`Self::isolate_node`] alone races with the first pass.
+    pub async fn start_with_isolated(scenario: Scenario, isolated_names: &[&str]) -> Self {
+        let names = scenario.nodes.iter().map(|node| node.name.clone());
+        let started_nodes = Some(names.filter(|name| !isolated_names.contains(&name.as_str())).collect());
+        let options = ClusterOptions { started_nodes, ..ClusterOptions::new(EXECUTABLE) };
+        let fleet = Self::start_with_options(scenario, options).await;
+        for node in isolated_names.iter().map(|name| Node(fleet.0.get_node(name))) {
+            fleet.isolate_node(node);
+            node.start().await.unwrap();
+        }
+        fleet
+    }
+
+    async fn start_with_options(scenario: Scenario, options: ClusterOptions) -> Self {
+        Self(Cluster::start(scenario, ClusterOptions { speed: SPEED, ..options }).await.unwrap())
     }
 
     pub fn iter_nodes(&self) -> impl Iterator<Item = Node<'_>> {

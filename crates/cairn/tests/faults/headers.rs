@@ -33,17 +33,22 @@ async fn wait_until_pending(robot: Node<'_>, id: &str) {
 async fn a_header_arrives_alone_and_its_payload_on_request() {
     let mut scenario = build_scenario(2, 1, 2);
     scenario.settings.model.kinds.push(Kind::new("note", 1.0, 86_400.0));
-    let fleet = Fleet::start(scenario).await;
-    let [scout, rover] = fleet.get_nodes();
+    // A station without its terrestrial link asks robots to relay what it has not receipted. So the rover meets the
+    // satellite only before any station has, and after both have receipted the payloads.
+    let fleet = Fleet::start_with_isolated(scenario, &["station-0", "station-1"]).await;
+    let [scout, rover, satellite] = fleet.get_nodes();
     let only_notes = Intent { kinds: Some(vec!["note".into()]), ..Intent::for_area(AREA, fleet.get_time()) };
     rover.get_client().put_intent("notes", &only_notes).await.unwrap();
 
-    fleet.iter_role(Role::Station).for_each(|station| fleet.isolate_node(station));
     let ids = scout.put_captures(0..2).await;
     wait_until_pending(rover, &ids[1]).await;
 
-    fleet.connect_all();
+    fleet.isolate_node(rover);
+    for station in fleet.iter_role(Role::Station) {
+        fleet.connect_peers(station, fleet.iter_role(Role::Station).chain([satellite]));
+    }
     fleet.wait_until_saved(scout, &ids).await;
+    fleet.connect_all();
     let saved_at = fleet.get_time();
     let is_complete = async || query_area(rover).await.coverage[KIND].complete_through > Some(saved_at);
     wait_until("the rover's headers are complete", is_complete).await;
@@ -54,7 +59,6 @@ async fn a_header_arrives_alone_and_its_payload_on_request() {
     assert!(answer.coverage[KIND].complete_station.as_ref().unwrap().starts_with("station-"));
 
     // Only the stations have the payloads now.
-    let [.., satellite] = fleet.get_nodes::<3>();
     satellite.kill();
     satellite.wipe_data().unwrap();
     satellite.start().await.unwrap();
