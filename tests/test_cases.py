@@ -36,7 +36,7 @@ def run_script(name: str) -> tuple[int, str]:
         "CAIRN_SOURCE": str(REPOSITORY),
         "MINIO_BINARY": shutil.which("minio") or str(REPOSITORY / ".s3-server/bin/minio"),
     }
-    # A new mount namespace copies the visible mounts, and so would keep another script's file system after its `umount`.
+    # A script's new mount namespace would copy the mounts of the others, and keep them after their `umount`.
     isolation = ["unshare", "--net", "--mount", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
     with tempfile.TemporaryFile("w+", errors="replace") as log:
         command = [*isolation, sys.executable, str(CASE_DIRECTORY / f"{name}.py"), CAIRN]
