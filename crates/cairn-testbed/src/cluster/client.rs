@@ -126,7 +126,7 @@ impl RobotClient {
     async fn query_area(&self, visit: u32) -> Option<(Answer, Vec<(u32, Header)>)> {
         let scenario = &self.cluster.scenario;
         let query = QueryRequest::for_area(&scenario.areas[scenario.visits[visit as usize].area].name);
-        let start = Instant::now();
+        let (start, sent_s) = (Instant::now(), Some(self.cluster.get_time_s()));
         let reply = self.await_reply("query", self.get_node().get_client().query_area(&query)).await?.ok()?;
         let latency_ms = Some(start.elapsed().as_secs_f64() * 1e3);
         let completeness = reply.coverage.iter().filter_map(|(kind, coverage)| {
@@ -139,7 +139,8 @@ impl RobotClient {
                 through_s: to_seconds(coverage.complete_through?),
             })
         });
-        let mut answer = Answer { visit, latency_ms, completeness: completeness.collect(), ..Answer::default() };
+        let mut answer =
+            Answer { visit, latency_ms, sent_s, completeness: completeness.collect(), ..Answer::default() };
         answer.estimated_recall = reply.estimated_recall;
         let pending = reply.pending.iter().filter_map(|feature| self.verify_header(&feature.properties.header));
         answer.headers = pending.collect();

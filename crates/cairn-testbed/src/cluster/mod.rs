@@ -31,6 +31,7 @@ use cairn_model::fleet::NodeId;
 use cairn_node::config::Config;
 use cairn_node::emulation::ClockSetting;
 use futures_util::{StreamExt, TryStreamExt, future, stream};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tokio::sync::broadcast;
 
@@ -203,12 +204,13 @@ impl Cluster {
             start_nodes(nodes.iter().filter(|node| is_started(node.get_name())).collect()).await?;
             let anchor = SystemTime::now() + CLOCK_START_DELAY + CLOCK_START_DELAY_PER_NODE * nodes.len() as u32;
             clock_setting.real_start_us = Some(to_real_us(anchor)?);
-            nodes.iter().try_for_each(|node| node.write_clock(clock_setting))?;
+            nodes.par_iter().try_for_each(|node| node.write_clock(clock_setting))?;
             anchor
         };
         let clock = ScenarioClock { start_at, anchor, speed: options.speed };
         emulator.start_clock(clock);
-        let ready_s = clock.to_time_s(cairn_node::emulation::get_real_time_us());
+        // On one host, the nodes already run: if the clock files took too long, the first requests are late, but not omitted.
+        let ready_s = options.host.as_ref().map_or(0.0, |_| clock.to_time_s(cairn_node::emulation::get_real_time_us()));
         let interrupted_s = log.interrupted_us.map(|real_us| clock.to_time_s(real_us));
         let answer_sender = broadcast::Sender::new(64);
         let cluster = Self {

@@ -3,7 +3,7 @@
 //! | File | Content |
 //! | --- | --- |
 //! | `report.json` | The figures of docs/scenarios.md, with `policy`, `speed` and `payload_scale` |
-//! | `answers.jsonl` | Per answered entry: `visit`, `latency_ms`, the indexes of its `observations` and of the `headers` that it lists without a payload, its `estimated_recall`, and per kind its `completeness` (`kind`, `station`, `since_s`, `through_s`) |
+//! | `answers.jsonl` | Per answered entry: `visit`, `latency_ms`, on a cluster its `sent_s`, the indexes of its `observations` and of the `headers` that it lists without a payload, its `estimated_recall`, and per kind its `completeness` (`kind`, `station`, `since_s`, `through_s`) |
 //! | `outcomes.csv` | Per `observation`: the put's `status` (`accepted`, `refused`, `down`, `unknown`); `saved_s` and `replicated_s`, when the second and the last station synced it; `released_s`, when its origin became free to delete it |
 //! | `links.csv` | Per `contact` and `sender`: `ready_s`, `first_payload_s`, `wire_bytes`, `new_payload_bytes`, `duplicate_payload_bytes` |
 //! | `beam_usage.csv` | With beams, per `satellite` and minute from `start_s`: its `wire_bytes` to robots, control traffic included |

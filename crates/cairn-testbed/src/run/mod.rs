@@ -251,6 +251,9 @@ pub struct Answer {
     pub visit: u32,
     /// Real time. `None` if it was not measured.
     pub latency_ms: Option<f64>,
+    /// When a real client sent the query, which follows the replies to its earlier requests. `None` stands for `entry_s`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sent_s: Option<f64>,
     pub observations: Vec<u32>,
     /// The observations that the answer lists without a payload.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

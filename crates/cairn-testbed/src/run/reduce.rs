@@ -93,7 +93,8 @@ fn list_unstored(
 ) -> Vec<Mismatch> {
     let visit = &scenario.visits[answer.visit as usize];
     let (node, time_s) = (visit.robot, visit.entry_s.unwrap_or_default());
-    let reply_s = time_s + settings.get_tolerance_s() + answer.latency_ms.unwrap_or(0.0) / 1000.0 * settings.speed;
+    let sent_s = answer.sent_s.unwrap_or(time_s);
+    let reply_s = sent_s + settings.get_tolerance_s() + answer.latency_ms.unwrap_or(0.0) / 1000.0 * settings.speed;
     let is_unstored =
         |observation: &u32| timelines[node.index()].find_first_stored(*observation).to_seconds() > reply_s;
     let unstored = answer.observations.iter().copied().filter(is_unstored).map(Some);

@@ -3,7 +3,7 @@
 use cairn_model::storage::StorageClass;
 use cairn_model::transfer::{Priority, TransferClass};
 use cairn_testbed::check::{FINAL_LOSS_RULE, Promise, RESIDUAL_DEADLINE_RULE, check_run, check_run_within_capacity};
-use cairn_testbed::run::{Departure, Mismatch, MismatchKind, PutStatus, Run, Time};
+use cairn_testbed::run::{Answer, Departure, Mismatch, MismatchKind, PutStatus, Run, Time};
 
 use crate::fixture::*;
 
@@ -262,6 +262,18 @@ fn answer_must_list_only_stored_observations() {
         &HistoryBuilder::with_replicated_observation(&[]).finish_with_answer(&[0, 1]),
         &["answer with an observation that the robot had not stored", "answered before received"],
     );
+}
+
+#[test]
+fn late_query_may_list_what_the_robot_had_stored_when_it_was_sent() {
+    for (sent_s, expected_count) in [(None, 1), (Some(1005.0), 1), (Some(1011.0), 0)] {
+        let mut builder = HistoryBuilder::new(&[]);
+        builder.put_observation(0);
+        builder.store_observation(1010.0, ROVER, 0);
+        builder.get_recorder(ROVER).record_answer(Answer { sent_s, observations: vec![0], ..Answer::default() });
+        let (_, run) = builder.finish_without_answer();
+        assert_eq!(run.evidence.unwrap().mismatches.len(), expected_count, "sent_s {sent_s:?}");
+    }
 }
 
 #[test]

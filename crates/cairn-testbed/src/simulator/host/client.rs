@@ -105,7 +105,7 @@ impl Host<'_> {
         }
         let estimated_recall = self.estimate_recall(region, &candidates);
         self.report_entry(visit, estimated_recall);
-        let answer = Answer { visit, latency_ms: None, observations, headers, completeness, estimated_recall };
+        let answer = Answer { visit, observations, headers, completeness, estimated_recall, ..Answer::default() };
         self.recorder.record_answer(answer);
     }
 
