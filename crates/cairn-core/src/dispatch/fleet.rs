@@ -8,7 +8,6 @@ use cairn_model::fleet::{Fleet, Role};
 use cairn_model::item::Item;
 use cairn_model::value::KindSet;
 
-use super::headers::apply_manifest;
 use super::links::{plan_links, request_unblocked_claims};
 use crate::driver::Action;
 use crate::gossip::repeat_requests;
@@ -41,7 +40,7 @@ pub fn apply_fleet(services: &mut Services, role: &mut dyn RoleHandler, previous
             location.predictor_mut().record_intent(&fleet, &intent.region, context.now);
         }
     }
-    apply_manifest(services, role.get_archive().is_some_and(|archive| archive.count_retired_items() > 0));
+    services.headers.set_fleet(&fleet, services.inventory.held());
     if previous.model != fleet.model {
         services.inventory.invalidate_kinds(collect_renumbered_kinds(previous, &fleet));
         reload_unknown_kinds(services);

@@ -51,14 +51,6 @@ pub fn add_payload(services: &mut Services, stored: &StoredRange) {
     }
 }
 
-/// Follows a new manifest. A station's `held` omits the payloads of its retired streams.
-pub fn apply_manifest(services: &mut Services, has_retired_payloads: bool) {
-    let Services { context, inventory, headers, .. } = services;
-    if headers.set_fleet(context.fleet(), inventory.held()) && has_retired_payloads {
-        headers.record_unlisted_payloads();
-    }
-}
-
 /// See [`crate::driver::Event::HeadersWritten`]. New headers displace cached payloads.
 pub fn finish_write(services: &mut Services, role: &mut dyn RoleHandler, id: u32, result: Option<WrittenHeaders>) {
     let Services { context, inventory, headers, .. } = services;

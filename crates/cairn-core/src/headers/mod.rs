@@ -151,17 +151,17 @@ impl HeaderExchange {
         }
     }
 
-    /// Applies a new manifest. `held` is the node's whole payloads. Returns whether their headers are copied again,
-    /// because the kinds have changed or a retraction is undone. If it renumbers kinds, the caller has closed all links.
-    pub fn set_fleet(&mut self, fleet: &Fleet, held: &AliasSet) -> bool {
+    /// Applies a new manifest. `held` is the node's whole payloads, without those of a station's retired streams. If it
+    /// renumbers kinds, the caller has closed all links.
+    pub fn set_fleet(&mut self, fleet: &Fleet, held: &AliasSet) {
         self.table.remove_revoked_lists(fleet);
         let previous = std::mem::replace(&mut self.rules, HeaderRules::new(fleet));
         if previous == self.rules {
-            return false;
+            return;
         }
         self.invalidate_requests();
         self.received_history = ReceivedHistory::default();
-        self.table.apply_rules(&previous, &self.rules, held)
+        self.table.apply_rules(&previous, &self.rules, held);
     }
 
     /// Returns whether this robot cannot count on satellites to supply an area's headers when it gets there: it has no
@@ -291,11 +291,6 @@ impl HeaderExchange {
     /// Withdraws a station's claims for as long as its manifest may be old.
     pub fn set_claims_suspended(&mut self, is_suspended: bool, now: Timestamp) {
         self.table.set_claims_suspended(is_suspended, now);
-    }
-
-    /// A station with retired streams calls this after [`Self::set_fleet`], which was not told of them.
-    pub fn record_unlisted_payloads(&mut self) {
-        self.table.record_unlisted_payloads(&self.rules);
     }
 
     /// Returns the streams of a station's `held` that may not retire yet. A start reads only the payloads of live streams,

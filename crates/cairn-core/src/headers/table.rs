@@ -422,9 +422,9 @@ impl HeaderTable {
         TableChange::from_invalidation(is_step)
     }
 
-    /// Follows a new manifest, whose `rules` replace `previous`. `held` is the node's payloads. Returns whether their
-    /// headers are copied again.
-    pub fn apply_rules(&mut self, previous: &HeaderRules, rules: &HeaderRules, held: &AliasSet) -> bool {
+    /// Follows a new manifest, whose `rules` replace `previous`. `held` is the node's payloads, whose headers are
+    /// copied again if the kinds have changed or a retraction is undone.
+    pub fn apply_rules(&mut self, previous: &HeaderRules, rules: &HeaderRules, held: &AliasSet) {
         let is_undone = has_undone_retraction(previous.retraction_hashes(), rules.retraction_hashes());
         if is_undone {
             self.claims.clear();
@@ -446,12 +446,12 @@ impl HeaderTable {
             (self.is_write_outdated, self.needs_update) = (true, true);
             if let Claims::Station(claims) = &mut self.claims {
                 claims.clear_history();
+                self.record_unlisted_payloads(rules);
             }
         }
         self.delete_retracted(rules);
         self.pending.apply_rules(rules);
         (self.has_outdated_gaps, self.pruning_timer) = (true, Timer::default());
-        is_undone || has_new_kinds
     }
 
     /// Withdraws the claims, and deletes the blocks that have a renumbered kind, if there is such a kind.
@@ -681,7 +681,7 @@ impl HeaderTable {
 
     /// Notes that the archive also has payloads that no set passed to this table has listed. Unless they were copied
     /// while they were listed, the store lists the recent ones, and they are copied too.
-    pub fn record_unlisted_payloads(&mut self, rules: &HeaderRules) {
+    fn record_unlisted_payloads(&mut self, rules: &HeaderRules) {
         self.copies.request_listing(rules.get_all_kinds());
     }
 

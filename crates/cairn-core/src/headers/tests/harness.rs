@@ -340,9 +340,7 @@ impl TestFleet {
         for node in nodes {
             let node = &mut self.nodes[node.index()];
             node.manifest = self.manifest.clone();
-            if node.exchange.set_fleet(&self.manifest, &node.collect_live()) && !node.retired.is_empty() {
-                node.exchange.record_unlisted_payloads();
-            }
+            node.exchange.set_fleet(&self.manifest, &node.collect_live());
         }
     }
 

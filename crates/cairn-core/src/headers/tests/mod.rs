@@ -237,7 +237,6 @@ fn retired_payloads_of_a_kind_that_becomes_distinct_travel_whatever_the_clock_re
         let station = &mut fleet.nodes[STATION.index()];
         (station.clock_offset_ms, station.manifest) = (clock_offset_ms, fleet.manifest.clone());
         station.exchange.set_fleet(&fleet.manifest, &AliasSet::new());
-        station.exchange.record_unlisted_payloads();
         fleet.run_seconds(10);
         fleet.get_node(STATION).clock_offset_ms = 0;
         relay_through_station(&mut fleet);
