@@ -236,7 +236,9 @@ impl LinkBudget {
     /// Returns what the link's rate allows until `until`, less all that it has taken, and the most that acknowledgements can take.
     fn compute_free_volume(&self, until: Timestamp) -> u64 {
         let rate = MULTICAST_VOLUME_SHARE * self.get_rate() - ACK_BYTES / MIN_ACK_INTERVAL_MS;
-        let volume_bytes = rate * until.saturating_sub(self.created_at) as f64;
+        // By a clock that is behind, the planned end is further away than the contact is long.
+        let max_ms = self.end_at.map_or(i64::MAX, |_| self.duration_ms);
+        let volume_bytes = rate * until.saturating_sub(self.created_at).min(max_ms) as f64;
         (volume_bytes as u64).saturating_sub(self.beam_bytes + self.message_bytes)
     }
 
@@ -264,11 +266,23 @@ impl LinkBudget {
     }
 
     /// Returns whether the rest of the contact has the time for a multicast of `size_bytes`, and the volume for
-    /// `redundancy_factor` times that.
+    /// `redundancy_factor` times that. A link without a known end has only the volume that it has left unused so far.
     pub fn fits_multicast(&self, now: Timestamp, size_bytes: u32, redundancy_factor: f32) -> bool {
         let max_bytes = (redundancy_factor * size_bytes as f32) as u64;
         u64::from(size_bytes) < self.get_remaining_bytes(now)
-            && self.end_at.is_none_or(|end_at| max_bytes < self.compute_free_volume(end_at))
+            && max_bytes < self.compute_free_volume(self.end_at.unwrap_or(now))
+    }
+
+    /// Returns whether this is a pass in which multicasts can exceed the link's rate. A new budget would spend its volume again.
+    pub fn is_multicast_pass(&self, now: Timestamp) -> bool {
+        let is_in_pass = |end_at: Timestamp| (1..=MAX_PLANNING_MS).contains(&end_at.saturating_sub(now));
+        (self.multicast_bytes > 0 || self.takes_multicast()) && self.end_at.is_some_and(is_in_pass)
+    }
+
+    /// Keeps the remaining time and volume, after the clock has stepped forward by `step_ms`.
+    pub fn shift_times(&mut self, step_ms: i64) {
+        self.delay_end(step_ms);
+        self.created_at = self.created_at.saturating_add(step_ms);
     }
 
     pub fn record_messages(&mut self, size_bytes: u64) {

@@ -516,9 +516,14 @@ impl SendQueue {
         returned.into_iter().for_each(|ranked| self.waiting.push(ranked));
     }
 
+    /// Includes what did not fit in the next [`Self::retry_deferred`].
+    pub fn defer_overflow(&mut self) {
+        self.deferred.append(&mut self.overflow);
+    }
+
     /// Reconsiders what did not fit, because the link has outlived its contact.
     pub fn retry_overflow(&mut self, now: Timestamp) {
-        self.deferred.append(&mut self.overflow);
+        self.defer_overflow();
         self.retry_deferred(now);
     }
 

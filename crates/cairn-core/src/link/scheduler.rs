@@ -169,6 +169,12 @@ impl LinkScheduler {
         self.refused_offer_count > 0 && !self.queue.is_empty()
     }
 
+    /// Returns whether the link is still going through its queue for a first payload that its full peer accepts. A retry
+    /// would restart that search with the refused payloads, which also keep a lower grant waiting (promise 4).
+    fn is_searching_first_payload(&self) -> bool {
+        !self.has_sent_payload && self.refused_offer_count > 0 && self.queue.has_unanswered_offer()
+    }
+
     /// Returns whether the peer has lately granted a payload that it had been sent before.
     pub fn has_recent_resend(&self) -> bool {
         self.resends.has_recent_resend()
@@ -483,7 +489,10 @@ impl LinkScheduler {
             return None;
         }
         self.budget.set_air_time_share(share);
-        self.queue.retry_overflow(now);
+        self.queue.defer_overflow();
+        if !self.is_searching_first_payload() {
+            self.queue.retry_deferred(now);
+        }
         Some(Action::SetAirTimeShare { peer: self.peer, share })
     }
 
@@ -493,6 +502,7 @@ impl LinkScheduler {
         let has_stepped = self.budget.end_at().is_some() && gap_ms as f64 >= CLOCK_STEP_MS * context.config.speed;
         if has_stepped {
             self.clock_lead_ms = self.clock_lead_ms.saturating_add(gap_ms);
+            self.budget.shift_times(gap_ms);
         } else if gap_ms < 0 {
             self.resends.shift_times(gap_ms);
         }
@@ -510,7 +520,8 @@ impl LinkScheduler {
             self.invalidate_plan(context.now);
         }
         let is_backlogged = self.is_slow() && self.queue.get_waiting_bytes() > 0;
-        if self.retry_timer.poll(context.now, if is_backlogged { SLOW_OFFER_RETRY_MS } else { OFFER_RETRY_MS }) {
+        let retry_ms = if is_backlogged { SLOW_OFFER_RETRY_MS } else { OFFER_RETRY_MS };
+        if !self.is_searching_first_payload() && self.retry_timer.poll(context.now, retry_ms) {
             self.queue.retry_deferred(context.now);
         }
         // No satellite may race a terrestrial transfer, so its grant must not wait for as long as a pass lasts.
@@ -541,12 +552,15 @@ impl LinkScheduler {
         }
     }
 
-    /// Reads the link's rate and end from the contact plan again.
+    /// Reads the link's rate and end from the contact plan again, unless [`LinkBudget::is_multicast_pass`].
     pub fn reset_budget(&mut self, context: &Context) {
-        let previous = std::mem::replace(&mut self.budget, LinkBudget::new(&context.config, self.peer, context.now));
-        self.budget.delay_end(self.clock_lead_ms.min(self.budget.start_delay_ms()));
-        if previous.is_half_duplex() && self.budget.is_half_duplex() {
-            self.budget.set_air_time_share(previous.air_time_share());
+        if !self.budget.is_multicast_pass(context.now) {
+            let previous =
+                std::mem::replace(&mut self.budget, LinkBudget::new(&context.config, self.peer, context.now));
+            self.budget.delay_end(self.clock_lead_ms.min(self.budget.start_delay_ms()));
+            if previous.is_half_duplex() && self.budget.is_half_duplex() {
+                self.budget.set_air_time_share(previous.air_time_share());
+            }
         }
         self.queue.retry_overflow(context.now);
         self.invalidate_plan(context.now);

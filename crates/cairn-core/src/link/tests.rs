@@ -1,5 +1,6 @@
 //! An open link does not idle beside a payload that its peer needs, or keep the terms of an earlier contact.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cairn_model::Timestamp;
@@ -104,6 +105,35 @@ fn link_that_has_sent_a_whole_plan_gets_another() {
     satellite.open_link(SECOND_ROBOT);
     pass_demand(&mut satellite, &demand);
     assert_eq!(receive_transfers(&mut satellite, SECOND_ROBOT, 200).len(), 20);
+}
+
+#[test]
+fn retries_do_not_restart_the_search_for_a_first_payload_that_a_full_peer_accepts() {
+    const ITEM_COUNT: u32 = 40;
+    let mut satellite = Harness::new(SATELLITE);
+    let contact = Contact { is_half_duplex: true, ..create_contact(SECOND_ROBOT, SATELLITE, [0, 900_000], 100_000) };
+    satellite.pass_event(Event::PlanChanged { plan: Arc::new(ContactPlan::new(vec![contact])) });
+    let demand = store_demanded_items(&mut satellite, ITEM_COUNT);
+    satellite.open_link(SECOND_ROBOT);
+    pass_demand(&mut satellite, &demand);
+    let mut offered = Vec::new();
+    for step_index in 0..2 * ITEM_COUNT {
+        // Each round trip takes 3 s, in which the robot changes the shares.
+        satellite.pass_message(SECOND_ROBOT, Message::AirTime([0.05, 0.06][step_index as usize % 2]));
+        (0..3).for_each(|_| satellite.advance_clock(1000));
+        for message in std::mem::take(&mut satellite.sent) {
+            let Message::Offer(offer) = message else { continue };
+            offered.extend(offer.entries.iter().map(|entry| entry.alias().sequence));
+            let statuses = vec![OfferStatus::NoSpace.into(); offer.entries.len()];
+            let reply = Reply { statuses, free_bytes: u64::MAX, ..Reply::default() };
+            satellite.pass_message(SECOND_ROBOT, Message::Reply(reply));
+        }
+    }
+    // The plan leaves out a few payloads, and the second plan repeats the first few.
+    let max_count = (ITEM_COUNT + ITEM_COUNT / 4) as usize;
+    let first_offered = BTreeSet::from_iter(offered.iter().take(max_count));
+    assert!(first_offered.len() > ITEM_COUNT as usize * 3 / 4, "{offered:?}");
+    assert!(offered.len() > max_count, "the refused payloads are not offered again");
 }
 
 #[test]

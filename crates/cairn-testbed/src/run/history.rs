@@ -284,6 +284,11 @@ impl NodeRecorder {
         self.traffic.entry((contact, sender)).or_default().wire_bytes += wire_bytes;
     }
 
+    /// Returns the sum of this recorder's [`Self::record_wire_bytes`] for `contact` and `sender`.
+    pub fn get_wire_bytes(&self, contact: u32, sender: NodeId) -> u64 {
+        self.traffic.get(&(contact, sender)).map_or(0, |traffic| traffic.wire_bytes)
+    }
+
     /// Adds to the bytes that this satellite put on its beam at `time_s`, with a multicast once. They also count for the
     /// link of each receiver, through [`Self::record_wire_bytes`].
     pub fn record_beam_bytes(&mut self, time_s: f64, wire_bytes: f64) {

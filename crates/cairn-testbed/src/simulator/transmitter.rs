@@ -100,6 +100,8 @@ pub struct Transmitter<'a> {
     pub sent_messages: Vec<SentMessages>,
     pub sent: Vec<SentTransfer>,
     pub wire_bytes: f64,
+    /// See [`Self::limit_volume`].
+    max_wire_bytes: f64,
     pub first_payload_s: Option<f64>,
 }
 
@@ -126,8 +128,24 @@ impl<'a> Transmitter<'a> {
             sent_messages: Vec::new(),
             sent: Vec::new(),
             wire_bytes: HANDSHAKE_BYTES - unpaid_bytes,
+            max_wire_bytes: f64::INFINITY,
             first_payload_s: None,
         }
+    }
+
+    /// Limits a link on a beam to the volume that its contact has left after the `used_bytes` of earlier connections, as the link
+    /// emulator does. Their multicasts may have taken all of it, which a restarted satellite cannot know. The first connection has
+    /// no limit, so that the checker reports a satellite that overspends.
+    pub fn limit_volume(&mut self, used_bytes: u64) {
+        let contact = &self.connection.contact;
+        if self.is_on_beam && used_bytes > 0 {
+            self.max_wire_bytes = self.published_rate * (contact.end_s - contact.start_s) - used_bytes as f64;
+        }
+    }
+
+    /// Returns what is left of [`Self::limit_volume`].
+    pub fn get_free_volume_bytes(&self) -> f64 {
+        (self.max_wire_bytes - self.wire_bytes).max(0.0)
     }
 
     pub fn has_payload(&self) -> bool {
@@ -141,7 +159,7 @@ impl<'a> Transmitter<'a> {
 
     /// Returns the wire bytes that the link can carry in `period`.
     pub fn compute_capacity_bytes(&self, period: Range<f64>) -> f64 {
-        self.connection.compute_air_time_s(period) * self.get_rate()
+        (self.connection.compute_air_time_s(period) * self.get_rate()).min(self.get_free_volume_bytes())
     }
 
     pub fn get_unsent_payload_bytes(&self) -> u64 {
@@ -336,7 +354,7 @@ impl<'a> Transmitter<'a> {
     /// Counts the `wire_bytes` that a multicast which the peer has granted sends at `now_s`.
     pub fn count_group_bytes(&mut self, now_s: f64, wire_bytes: f64) {
         self.first_payload_s.get_or_insert(now_s);
-        self.wire_bytes += wire_bytes;
+        self.wire_bytes += wire_bytes.min(self.get_free_volume_bytes());
     }
 
     /// Returns the chance that one of the group's packets in `period` reaches the peer.

@@ -96,7 +96,8 @@ impl<'a> Host<'a> {
     pub(super) fn open_link(&mut self, connection: &'a Connection) {
         let peer = connection.contact.get_peer(self.id);
         let is_on_beam = self.environment.scenario.find_beam(self.id, peer).is_some();
-        let transmitter = Transmitter::new(connection, self.id, is_on_beam);
+        let mut transmitter = Transmitter::new(connection, self.id, is_on_beam);
+        transmitter.limit_volume(self.recorder.get_wire_bytes(connection.contact_index, self.id));
         let link = Link {
             transmitter,
             reception: ReceptionMeter::default(),

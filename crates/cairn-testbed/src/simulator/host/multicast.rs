@@ -213,7 +213,8 @@ impl<'a> Host<'a> {
         let (start_s, mut max_delay_s) = (transmission.start_s.unwrap_or(period.start), 0.0_f64);
         for mut receiver in std::mem::take(&mut transmission.receivers) {
             let connection = receiver.connection;
-            let Some(link) = self.find_link(connection).filter(|_| period.end <= connection.cut_s) else { continue };
+            let link = self.find_link(connection).filter(|link| link.transmitter.get_free_volume_bytes() > 0.0);
+            let Some(link) = link.filter(|_| period.end <= connection.cut_s) else { continue };
             let probability = link.transmitter.compute_reception_share(period.clone());
             let received_count = draw_received_count(transmission.symbol_count, probability, &mut self.random);
             receiver.missing_count = receiver.missing_count.saturating_sub(received_count);

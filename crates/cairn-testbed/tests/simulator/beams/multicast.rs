@@ -1,5 +1,7 @@
 //! The same crowd under a beam that can multicast.
 
+use std::ops::Range;
+
 use cairn_testbed::scenario::Observation;
 
 use super::*;
@@ -153,4 +155,29 @@ fn slow_rover_spends_its_link_on_the_repairs_of_its_own_best_payloads() {
     let arrivals = list_arrivals(&simulate_valid(&slow_down(scenario, 0, 0.3)), DOWNLOAD, SATELLITE);
     let eastern = arrivals.iter().filter(|arrival| arrival.observation % 10 >= 5);
     assert_within(eastern.map(|arrival| arrival.range.len() as f64).sum(), 5e6..6.1e6);
+}
+
+/// Asserts that three rovers use their contacts' volume, and no more, under a faster beam whose satellite has a fault in `period`.
+fn assert_volume_bound(period: Range<f64>, kind: FaultKind) {
+    let scenario = build_crowd(&[0.9; 3], 1_000_000, create_multicast_beam(50_000_000));
+    for link in list_downlinks(&simulate_valid(&add_fault(scenario, SATELLITE, period.clone(), kind)), 3) {
+        let share = link.wire_bytes as f64 / (250_000.0 * PASS_S);
+        assert!((0.7..1.001).contains(&share), "{kind:?} in {period:?}: {share} of the contact's volume");
+    }
+}
+
+#[test]
+fn contact_rate_bounds_what_a_rover_takes_whatever_the_clock_of_the_satellite() {
+    // The clock steps before the pass, or in it.
+    for start_s in [500.0, 630.0] {
+        for offset_s in [-590.0, -60.0, 15.0, 60.0, 590.0] {
+            assert_volume_bound(start_s..800.0, FaultKind::ClockSkew { offset_s });
+        }
+    }
+}
+
+#[test]
+fn later_connection_of_a_pass_gets_only_the_volume_that_is_left() {
+    assert_volume_bound(615.0..616.0, FaultKind::Kill);
+    assert_volume_bound(660.0..667.0, FaultKind::LinkDown { peer: None });
 }
