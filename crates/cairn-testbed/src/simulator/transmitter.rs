@@ -385,11 +385,13 @@ impl<'a> Transmitter<'a> {
     }
 
     /// The same on a beam, where the satellite holds its ACKs for `interval_s`.
-    pub fn send_held_acks(&mut self, now_s: f64, duration_s: f64, interval_s: f64) {
+    pub fn send_held_acks(&mut self, now_s: f64, stream_bytes: usize, duration_s: f64, interval_s: f64) {
         // Those ACKs have kept the link open meanwhile.
         self.advance_to(now_s - duration_s);
         self.advanced_s = self.advanced_s.max(now_s);
-        self.waiting.urgent += (duration_s / interval_s).max(1.0) * beam::ACK_BYTES;
+        // An interval without a packet has no ACK.
+        let packet_count = stream_bytes as f64 / PACKET_DATA_BYTES;
+        self.waiting.urgent += (duration_s / interval_s).min(packet_count).max(1.0) * beam::ACK_BYTES;
     }
 
     /// Returns when the queued transfers are complete, leaving out a long last one unless it is the only one.

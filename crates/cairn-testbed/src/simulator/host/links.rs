@@ -196,7 +196,7 @@ impl<'a> Host<'a> {
         match &mut self.beam {
             Some(beam) if transmitter.is_on_beam => {
                 let interval_s = compute_ack_interval_ms(link_count, beam.rate() / 1000.0) / 1000.0;
-                transmitter.send_held_acks(self.now_s, duration_s, interval_s);
+                transmitter.send_held_acks(self.now_s, stream_bytes, duration_s, interval_s);
                 beam.activate_link(peer);
             }
             _ => transmitter.send_acks(self.now_s, stream_bytes, duration_s),

@@ -1,6 +1,7 @@
 //! Promise 4: no summary, backlog of headers or failed read keeps a link from sending payloads.
 
 use cairn_model::fleet::Area;
+use cairn_model::plan::Beam;
 use cairn_model::value::Kind;
 use cairn_testbed::scenario::{FaultKind, Notice, Observation, Scenario, Visit};
 use cairn_testbed::simulator::{SimulationOptions, simulate_scenario};
@@ -97,5 +98,21 @@ fn first_transfer_takes_only_its_air_time_and_that_of_the_headers() {
     for pair in arrivals.windows(2) {
         assert_within(pair[0].end_s - pair[0].start_s, 1.25..1.3);
         assert!(pair[1].start_s >= pair[0].end_s - 0.0111, "{pair:?} overlap by more than the delay");
+    }
+}
+
+#[test]
+fn acknowledgements_of_slow_uploads_leave_the_downlink_of_a_beam_to_payloads() {
+    let mut scenario = build_scenario(60, 10_000);
+    scenario.beams.insert(SATELLITE, Beam { down_bps: 8_200_000, is_multicast: false });
+    (scenario.contacts[DOWNLOAD].rate_ab_bps, scenario.contacts[DOWNLOAD].rate_ba_bps) = (20_000, 20_000);
+    let own_observations = (60..64).map(|index| Observation { robot: ROVER, ..build_observation(index, 60_000) });
+    scenario.observations.extend(own_observations);
+    let simulation = simulate_valid(&scenario);
+    // Each direction of the pass carries 250 KB.
+    for sender in [ROVER, SATELLITE] {
+        let link = get_link(&simulation, DOWNLOAD, sender);
+        assert_within(link.first_payload_s.unwrap(), 600.0..620.0);
+        assert_within(link.new_payload_bytes as f64, 150e3..250e3);
     }
 }
