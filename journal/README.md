@@ -293,6 +293,8 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [Without an index, an import did not ask for a station's archive](import-omits-packs-without-index.md)
 - [The last day of 9999 was refused](last-day-of-9999.md)
 - [A bucket's listing ended early, timed out, or failed for one key](listing-ends-early.md)
+- [Multicasts took more than a contact's volume](multicast-overspends-contact.md)
+- [A station that gained a kind claimed a history that it had not listed](new-kind-skips-listing.md)
 - [One root without its pages stopped every station's claims](partial-root-stops-claims.md)
 - [`cairn put` stored the start of a growing file](put-stores-unfinished-file.md)
 - [An import failed for a record that its source had replaced](import-reports-replaced-record.md)
@@ -452,6 +454,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A retracted period hid the captures of another robot with the same index](retraction-hides-displaced-robot.md)
 - [A retraction hid other summaries from `known`](retraction-hides-other-summaries.md)
 - [A retraction ended the claims of the survivor of two stations](retraction-stops-surviving-station.md)
+- [Retries restarted the search for a payload that a full satellite accepts](retries-restart-offer-search.md)
 - [An origin that heard late of an outage kept custody for ten minutes](returned-copy-waits-for-demand.md)
 - [A revised plan cleared or hid alerts](revision-clears-alerts.md)
 - [A revised plan overbooked a station's only antenna](revision-overbooks-antenna.md)
