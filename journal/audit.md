@@ -24,9 +24,15 @@ what clients see. It was written from the mission and the manual, and computes i
 | A download budget holds, and survives kills | `budget_persists`; `budget_limit`, on payload bytes only, because clients cannot see the wire |
 | An archive in an object store changes nothing but 503 during its outage | All of these, with `--object-storage` |
 | Releases mix, and are upgraded one node at a time | All of these, with `--previous-executable` |
+| A claim lists every hazard that two stations held, whichever one is unheard | `saved_hazards` |
+| One dead station stops neither saving nor claims, also during an upgrade | `saving_continues` and `claims_continue`, with `--dead-station` |
+| The operator's documented steps succeed, and every node gets the last manifest | `commands`, with `--previous-executable` or `--replace-keys` |
+| An answer obeys the retractions of its `manifest_number`; a thief's changes end with the key's replacement | `retractions`, `stolen_key` and both checks of claims, with `--replace-keys` |
+| A beam and multicast change no other promise, and deliver whole payloads | All of these and `multicast_payloads`, with `--beam` |
+| A lost index loses no payload; a rebuilding station serves new data, and answers 503, not 404 | All of these and `background_rebuild`, with `--lose-indexes` |
 
 Not audited: send order, the start of transfers other than uploads, syncs under power loss, full stations, half duplex,
-quotas on disk, S3 and damaged packs, footprints, routes, corrections, authentication, operator records and recall.
+quotas on disk, damaged packs, footprints, routes, corrections, authentication, a beam's rate and order, and recall.
 
 ## Method
 
@@ -520,3 +526,50 @@ It is not fixed, and the check is unchanged. Evicting unlisted cache in place of
 | 10f8094c: corrections are compared only for listed observations. | Looser, but an answer uses no others. |
 | 250baf20 removes a test with its function. The operator tests' start accepts any node name. | Negligible |
 | 954b8a94, 01940bd7, 6309cc11, and the beam's floor of 0.54 | As strict or stricter |
+
+## Twelfth audit
+
+A model that wrote none of the product added five variants to `tools.audit`, and ran each seed once, on real processes. The host's load average was 90 to 400 on 32 cores.
+
+| Variant | What it does |
+| --- | --- |
+| `--beam` | Each satellite's four robots share 800 kbit/s by multicast. The robots' event logs say which payloads came that way. |
+| `--replace-keys` | The operator delegates and retracts. A thief undoes that and retracts all of one robot, the operator delegates again, and the thief tries again. Then one node of each role gets a new key. |
+| `--lose-indexes` | One node of each role loses its index, or 30% of its pages. A file in place of the build's directory keeps the station on its interim index for 15 real seconds. |
+| `--dead-station` | In place of the random faults, one of three stations is dead for 8.5 cycles, so every save needs both others. |
+| `--s3-endpoint` | One station's archive is a bucket, here of MinIO. |
+
+An upgrade now also runs the changelog's commands: `fleet confirm` of a robot that 0.4.0 has revoked, `fleet publish`, `node --check`, `archive confirm` and `fleet update --kinds`.
+
+| Finding | Evidence | State |
+| --- | --- | --- |
+| **A rebuilding station answered 404 for payloads that it held.** | Seed 44001: 75 fetches | [Fixed](rebuild-denies-payload.md) by 62281b1c; none in seeds 44008 and 44010 |
+| The upgrade steps did not say what a dead station costs. | Seeds 44004 and 44006: both upgraded stations refused listings until it returned. The first one's claims stayed at the dead one's last report, for which they wait 630 s. | The changelog now says both. |
+
+| Build | Seed | Variant | Result |
+| --- | --- | --- | --- |
+| 0e2c4a62 | 44001 | Beam, keys, indexes | **Failed,** as above; one late intent |
+| | 44003 | Beam, keys, no terrestrial links | **Failed** on time only: 21 late intents, and 2 of 75 first payloads |
+| | 44004, 44006 | Upgrade, dead station, S3 | **Failed** by the new checks' own faults, below. 44006 also had 4 late queries, 2 late intents and 1 late first payload. |
+| 62281b1c, dev profile | 44007 | The same | **Failed** on time only: 4 late intents. The slowed client filled no robot after its upgrade, so `refusals` examined nothing. |
+| | 44008 | Beam, indexes, object storage, chain | **Failed** on time only, once the audit allowed the restart below: 7 late intents |
+| | 44009 | Upgrade, S3, chain; on tmpfs | **Failed** on time only: 1 late intent |
+| | 44010 | Beam, keys, indexes, object storage; on tmpfs | Passed |
+
+No run lost or altered an observation, released one early, or made a false claim. Where we looked (44001, 44003, 44006, 44009), other nodes' requests were late at the same moment, so we attribute the late ones to the host. The limits are unchanged.
+With one station dead and the fleet being upgraded, the longest time from a put to `saved` was 487 s, two cycles, outside the robot's own outages (seed 44004).
+
+**The new checks were wrong at first,** in five ways. They expected a sole copy that the audit had corrupted to be saved; 503 for a copy that it had just corrupted; `unheard_stations` in a claim that a satellite of 0.4.0 had relayed;
+a claim within 120 s of a station's upgrade, although another had died 5 minutes before; and no restart when an archive returns to a station that lost its index in the outage.
+
+**Outside `tools.audit`,** each once, with scripts that are not in this repository:
+
+| Test | Build | Result |
+| --- | --- | --- |
+| `cairn-ingest --watch` stored 27 rasters under the audit's faults. It was killed 13 times, and its robot wiped and rolled back. | 0e2c4a62 | Each station ended with exactly the 65 ids of a run without faults. |
+| `build_map` meanwhile, on another robot and a station | 0e2c4a62 | 79 maps passed their check. Every drawn cell equalled that of the run without faults, and all 5,548 judgements of a saved hazard found its cell closed. The last maps were whole. |
+| The earlier load script, with 60 faults and 25 manifests (seed 44011) | 62281b1c | 56 of 57 checks passed. That of `lacks_history` predates `max_history_s`, and passes with it. |
+| The Python and C++ clients' tests of 0.4.0, with its command line, against 0.5.0 nodes | 0e2c4a62 | 103 of 104. The other requires the client's models to have every member of the schemas. |
+| 78 commands of 0.4.0, the operator's among them, against 0.5.0 nodes | 0e2c4a62 | All succeeded. |
+
+The fixtures of `crates/cairn/tests/released` cover all four releases, each with an operator's directory and every role, and from 0.2.0 on an archive.

@@ -50,3 +50,14 @@ So the case still failed on 0.4.0, which needs no repetition, but no longer test
 Filling the log's file beforehand did not make the first commit fail, on either release.
 
 The same review found that no test asserts that a station's dispatcher chooses the pruned ranking (a70af6ac). That is open.
+
+## Before release 0.5.0
+
+By a model that wrote none of these changes. A verdict rests on reading unless it names a run.
+
+| Change | As strict? |
+| --- | --- |
+| ce993ac8: the API tests' restart waits for the data directory's lock. | Yes. No assertion changed, and a real node's exit ends that thread. |
+| b34236a4: the first release's entries may be joined by the log of passes. | Yes. The test requires that entry, and still compares all other keys. |
+| 81c92629: each case has its own mount namespace. | Yes. Only the isolation changed. |
+| 92b0d79f: two fault tests isolate nodes before their first pass. | Yes. The assertions are the same, and the rover still meets the satellite both before and after the save. |

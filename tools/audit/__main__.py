@@ -1,98 +1,76 @@
 """Runs the audit, or checks the record of an earlier run. See docs/testing.md."""
 
 import argparse
-import shlex
 import shutil
 import subprocess
 import sys
-import tomllib
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from random import Random
-from threading import Timer
 
+from . import scenario
 from .clients import Clients
 from .history import History
-from .mutations import MUTATIONS
+from .index_loss import draw_index_faults, lose_index
+from .keys import draw_key_faults, replace_keys
+from .mutations import MUTATIONS, VARIANT_MUTATIONS
 from .object_storage import draw_archive_faults, enable_archives
-from .record import Record, load_record
-from .scenario import (
-    BACKBONES,
-    SPEED,
-    UPGRADE_ORDERS,
-    build_contacts,
-    build_upgrade_faults,
-    draw_faults,
-    draw_upgrades,
-    write_scenario,
-)
+from .record import INDEX_LOSS, Record, load_record
+from .upgrade import install_dispatcher, run_operator_steps, upgrade_node
 
 
-def add_own_addresses(bundles_directory: Path) -> None:
-    """Lists each node in its own `emulation.peers`, as the first release's launcher does not.
+def draw_record(arguments: argparse.Namespace) -> Record:
+    """Returns the schedule of a run."""
+    seed, backbone = arguments.seed, arguments.backbone
+    faults = scenario.build_dead_station_faults() if arguments.dead_station else scenario.draw_faults(Random(seed))
+    upgrades_s = scenario.draw_upgrades(Random(seed), arguments.upgrade_order) if arguments.previous_executable else {}
+    faults += scenario.build_upgrade_faults(upgrades_s) if upgrades_s else []
+    faults += draw_archive_faults(Random(seed), arguments.s3_endpoint) if arguments.object_storage else []
+    faults += draw_index_faults(Random(seed), faults) if arguments.lose_indexes else []
+    faults += draw_key_faults(Random(seed)) if arguments.replace_keys else []
+    faults.sort(key=lambda fault: fault.start_s)
+    variants = [variant for variant in VARIANT_MUTATIONS if vars(arguments)[variant]]
+    return Record(backbone != "none", scenario.build_contacts(backbone), faults, [], upgrades_s, variants)
 
-    A later release takes an unlisted node for one without an address, which dials peers that also dial it.
-    """
-    texts = {path: path.read_text() for path in bundles_directory.glob("*/node.toml")}
-    peers = {path: tomllib.loads(text)["emulation"]["peers"] for path, text in texts.items()}
-    addresses = {node: address for listed in peers.values() for node, address in listed.items()}
-    for path, text in texts.items():
-        if (node := path.parent.name) in addresses and node not in peers[path]:
-            path.write_text(text.replace("[emulation.peers]\n", f'[emulation.peers]\n{node} = "{addresses[node]}"\n'))
 
-
-def schedule_upgrades(installed_path: Path, executable: Path, previous_executable: Path, record: Record) -> None:
-    """The launcher starts nodes from its own path. A script there runs each node's link, which a timer replaces."""
-    releases_directory = installed_path.with_name("releases").resolve()
-    releases_directory.mkdir()
-    audited_path = shutil.copy(executable, releases_directory / "audited")
-    for node, upgrade_s in record.upgrades_s.items():
-        (releases_directory / node).symlink_to(previous_executable.resolve())
-        if upgrade_s is not None:
-            staged_link = releases_directory / f"{node}.new"
-            staged_link.symlink_to(audited_path)
-            installer = Timer(upgrade_s / SPEED - 1, staged_link.replace, [releases_directory / node])
-            installer.daemon = True
-            installer.start()
-    script_path = releases_directory / "dispatch"
-    script_path.write_text(f'#!/bin/sh\nexec {shlex.quote(str(releases_directory))}/"$(basename "$2")" "$@"\n')
-    script_path.chmod(0o755)
-    script_path.replace(installed_path)
+def list_variant_tasks(arguments: argparse.Namespace, clients: Clients, executable: Path) -> list[Callable[[], None]]:
+    record, seed = clients.record, arguments.seed
+    tasks: list[Callable[[], None]] = [
+        *(partial(lose_index, clients, loss, Random(seed)) for loss in record.faults if loss.kind == INDEX_LOSS),
+        *(partial(upgrade_node, clients, executable, node, at_s) for node, at_s in record.upgrades_s.items() if at_s),
+    ]
+    if arguments.previous_executable:
+        tasks.append(partial(run_operator_steps, clients, executable, arguments.previous_executable, Random(seed)))
+    if arguments.replace_keys:
+        tasks.append(partial(replace_keys, clients, executable, draw_key_faults(Random(seed)), Random(seed)))
+    return tasks
 
 
 def record_run(arguments: argparse.Namespace) -> Record:
-    executable, previous_executable = arguments.executable, arguments.previous_executable
-    output_directory, seed, backbone = arguments.output_directory, arguments.seed, arguments.backbone
-    record = Record(backbone != "none", build_contacts(backbone), draw_faults(Random(seed)))
-    if previous_executable:
-        upgrades_s = draw_upgrades(Random(seed), arguments.upgrade_order)
-        record = replace(record, faults=record.faults + build_upgrade_faults(upgrades_s), upgrades_s=upgrades_s)
-    if arguments.object_storage:
-        record.faults += draw_archive_faults(Random(seed))
-    record.faults.sort(key=lambda fault: fault.start_s)
+    output_directory, previous_executable = arguments.output_directory.resolve(), arguments.previous_executable
+    record = draw_record(arguments)
     scenario_directory, state_directory = output_directory / "scenario", output_directory / "state"
-    write_scenario(scenario_directory, record)
-    installed_path = Path(shutil.copy(previous_executable or executable, output_directory / "cairn"))
-    command = [
-        str(installed_path),
-        "cluster",
-        "up",
-        str(scenario_directory),
-        f"--state-directory={state_directory}",
-        f"--speed={SPEED}",
-    ]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as launcher:
+    scenario.write_scenario(scenario_directory, record)
+    executable = Path(shutil.copy(arguments.executable, output_directory / "audited"))
+    launcher_path = (
+        Path(shutil.copy(previous_executable, output_directory / "cairn")) if previous_executable else executable
+    )
+    options = [f"--state-directory={state_directory}", f"--speed={scenario.SPEED}"]
+    with subprocess.Popen(
+        [launcher_path, "cluster", "up", scenario_directory, *options], stdout=subprocess.PIPE, text=True
+    ) as launcher:
         try:
             if launcher.stdout is None or "nodes are ready" not in launcher.stdout.readline():
                 sys.exit("error: `cairn cluster up` did not start")
-            bundles_directory = state_directory / "fleet" / "bundles"
+            clients = Clients(state_directory, record)
             if arguments.object_storage:
-                enable_archives(bundles_directory, output_directory / "archives", record)
+                enable_archives(clients.bundles_directory, output_directory / "archives", record, arguments.s3_endpoint)
             if previous_executable:
-                add_own_addresses(bundles_directory)
-                schedule_upgrades(installed_path, executable, previous_executable, record)
-            Clients(state_directory, record).run_workload(seed)
+                install_dispatcher(launcher_path, previous_executable, scenario.NODES)
+            clients.run_workload(arguments.seed, list_variant_tasks(arguments, clients, executable))
         finally:
             launcher.terminate()
     return record
@@ -104,7 +82,8 @@ def report_verdicts(record: Record) -> bool:
     print("responses by status:", dict(Counter(exchange.status for exchange in record.exchanges)))
     print(f"{'check':28}{'cases':>8}{'violations':>12}{'if mutated':>12}")
     history, has_passed = History(record), True
-    for check, mutate_exchange in MUTATIONS.items():
+    mutations = MUTATIONS | {check: it for name in record.variants for check, it in VARIANT_MUTATIONS[name].items()}
+    for check, mutate_exchange in mutations.items():
         verdicts = list(check(history))
         violations = [evidence for is_kept, evidence in verdicts if not is_kept]
         mutated_history = History(replace(record, exchanges=list(map(mutate_exchange, record.exchanges))))
@@ -121,14 +100,24 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m tools.audit", description=__doc__)
     parser.add_argument("output_directory", type=Path, help="receives the scenario, the nodes' data and record.json")
     parser.add_argument("--executable", type=Path, default=Path("target/release/cairn"))
-    variants = parser.add_mutually_exclusive_group()
-    variants.add_argument("--previous-executable", type=Path, help="start with this release, and upgrade under load")
-    variants.add_argument("--object-storage", action="store_true", help="stations keep most payloads only in packs")
-    parser.add_argument("--upgrade-order", choices=UPGRADE_ORDERS, default="documented")
+    add_flag = partial(parser.add_argument, action="store_true")
+    operators = parser.add_mutually_exclusive_group()
+    operators.add_argument("--previous-executable", type=Path, help="start with this release, and upgrade under load")
+    operators.add_argument("--replace-keys", action="store_true", help="a stolen signing key, and three nodes' keys")
+    parser.add_argument("--upgrade-order", choices=scenario.UPGRADE_ORDERS, default="documented")
+    add_flag("--object-storage", help="stations keep most payloads only in packs")
+    parser.add_argument(
+        "--s3-endpoint", help="with --object-storage: the URL of a server with an empty bucket station-2"
+    )
+    add_flag("--beam", help="each satellite's robots share a beam with multicast")
+    add_flag("--lose-indexes", help="delete or damage the index of one node of each role")
+    add_flag("--dead-station", help="in place of the random faults, one station is dead during the load")
     parser.add_argument("--seed", type=int, default=1, help="determines the faults and the payloads")
-    parser.add_argument("--backbone", choices=BACKBONES, default="full", help="the links between stations")
-    parser.add_argument("--check-only", action="store_true", help="check the existing record.json")
+    parser.add_argument("--backbone", choices=scenario.BACKBONES, default="full", help="the links between stations")
+    add_flag("--check-only", help="check the existing record.json")
     arguments = parser.parse_args()
+    if arguments.beam and arguments.previous_executable:
+        parser.error("--beam needs a launcher that emulates beams, so it excludes --previous-executable")
     record_path = arguments.output_directory / "record.json"
     if not arguments.check_only:
         if arguments.output_directory.exists():

@@ -7,7 +7,7 @@ from itertools import pairwise
 
 from .checks import Verdicts
 from .history import History
-from .record import DISK_FAULTS, STOP_FAULTS, Exchange, Json
+from .record import DISK_FAULTS, INDEX_LOSS, STOP_FAULTS, Exchange, Json
 from .scenario import (
     AREA_DEGREES,
     AREA_WEST_EDGES,
@@ -47,18 +47,29 @@ def collect_ids(answer: Exchange) -> set[str]:
     return {*answer.response["ids"], *answer.response["pending_ids"]}
 
 
+def collect_excused_ids(history: History, answer: Exchange) -> set[str]:
+    """Returns the ids that `answer` lists, or that a manifest which the node may apply retracts."""
+    return collect_ids(answer).union(*history.list_retractions(answer))
+
+
 def list_skews_s(history: History, node: str, start_s: float, end_s: float) -> list[float]:
     faults = history.list_faults(node, start_s - SKEW_DELAY_S, end_s + SKEW_DELAY_S, ("clock_skew",))
     return [fault.value or 0 for fault in faults]
 
 
 def index_listing_times(history: History) -> dict[str, dict[str, list[float]]]:
-    """Returns, by station and observation id, when the station listed it as a new arrival."""
+    """Returns, by station and observation id, when the station listed it as a new arrival.
+
+    A station that is catching up gives only partial listings, of which the first with an id counts.
+    """
     times_s: dict[str, dict[str, list[float]]] = {station: defaultdict(list) for station in STATIONS}
-    for page in history.record.select_exchanges("list"):
+    for page in history.record.select_exchanges("list", "list_partial"):
         if page.node in STATIONS and page.status == 200:
-            for header in page.response["headers"]:
-                times_s[page.node][header["id"]].append(page.end_s)
+            ids = [header["id"] for header in page.response.get("headers", [])]
+            if page.response.get("partial"):
+                ids += page.response["ids"] - times_s[page.node].keys()
+            for observation_id in ids:
+                times_s[page.node][observation_id].append(page.end_s)
     return times_s
 
 
@@ -115,7 +126,7 @@ def check_complete_through(history: History) -> Verdicts:
         lead_s = compute_undetected_lead_s(history, station, survey)
         is_ahead = through_s - lead_s > survey.end_s + SKEW_DELAY_S
         held_s = min(through_s - (0 if station == survey.node else lead_s), survey.start_s) - SKEW_DELAY_S
-        listed_ids = collect_ids(survey)
+        listed_ids = collect_excused_ids(history, survey)
         missing_ids = [
             observation_id
             for observation_id, times_s in listing_times_s[station].items()
@@ -123,7 +134,8 @@ def check_complete_through(history: History) -> Verdicts:
             and is_distinct_in_area(header := history.puts[observation_id].request, survey.subject)
             and parse_time_s(header["captured_at"]) > since_s
             and any(
-                time_s < held_s and not history.list_losses(station, observation_id, time_s - CYCLE_S, survey.end_s)
+                time_s < held_s
+                and not history.list_record_losses(station, observation_id, time_s - CYCLE_S, survey.end_s)
                 for time_s in times_s
             )
         ]
@@ -139,7 +151,7 @@ def check_saved_hazards(history: History) -> Verdicts:
 
     def is_saved(observation_id: str, saved_s: float, end_s: float) -> bool:
         losses = [
-            history.list_losses(station, observation_id, max(times_s) - CYCLE_S, end_s)
+            history.list_record_losses(station, observation_id, max(times_s) - CYCLE_S, end_s)
             for station in STATIONS
             if (times_s := [time_s for time_s in listing_times_s[station].get(observation_id, []) if time_s < saved_s])
         ]
@@ -156,7 +168,7 @@ def check_saved_hazards(history: History) -> Verdicts:
         saved_s = min(through_s - lead_s, survey.start_s) - coverage["complete_delay_s"] - SKEW_DELAY_S
         missing_ids = [
             observation_id
-            for observation_id in history.puts.keys() - collect_ids(survey)
+            for observation_id in history.puts.keys() - collect_excused_ids(history, survey)
             if is_distinct_in_area(header := history.puts[observation_id].request, survey.subject)
             and parse_time_s(header["captured_at"]) > since_s
             and is_saved(observation_id, saved_s, survey.end_s)
@@ -190,7 +202,7 @@ def check_area_watches(history: History, exchanges: list[Exchange]) -> Verdicts:
             continue
         cursor_s, entries = states[current.request["cursor"]]
         if current.status != 200:
-            disk_faults = history.list_faults(current.node, cursor_s, current.end_s, DISK_FAULTS)
+            disk_faults = history.list_faults(current.node, cursor_s, current.end_s, (*DISK_FAULTS, INDEX_LOSS))
             if not history.was_stopped(current):
                 yield current.status == 410 and bool(disk_faults), current
             continue
@@ -249,6 +261,8 @@ def check_partial_listings(history: History) -> Verdicts:
             if observation_id in listed_ids or not earlier_times_s:
                 continue
             losses = history.list_losses(page.node, observation_id, earlier_times_s[-1], page.end_s)
+            if page.response["partial"]:
+                losses += history.list_faults(page.node, page.start_s, page.end_s, (INDEX_LOSS,))
             release = history.releases.get(observation_id)
             was_saved = release is not None and any(release.end_s < loss.start_s for loss in losses)
             if not losses or (was_saved and not page.response["partial"]):

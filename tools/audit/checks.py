@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from datetime import datetime
 
 from .history import History
-from .record import LINK_FAULTS, NO_RESPONSE, STOP_FAULTS, Exchange, Json
+from .record import DISK_FAULTS, INDEX_LOSS, LINK_FAULTS, NO_RESPONSE, STOP_FAULTS, Exchange, Json
 from .scenario import CYCLE_S, INTENT_EXPIRY_S, PIN_DURATION_S, ROBOTS, SATELLITES, SPEED, STATIONS
 
 Verdicts = Iterator[tuple[bool, object]]
@@ -31,10 +31,12 @@ def check_two_copies(history: History) -> Verdicts:
         stops = history.list_faults(fetch.node, put_s, fetch.end_s, STOP_FAULTS)
         if any(fault.start_s < put_s and released_s < fault.end_s for fault in stops):
             return False
+        rebuilds = history.list_faults(fetch.node, fetch.start_s, fetch.end_s, (INDEX_LOSS,))
         return (
             fetch.status == 200
             or (fetch.status == NO_RESPONSE and history.was_stopped(fetch))
             or any(fault.kind == "rollback" for fault in stops)
+            or (fetch.status == 503 and any(put_s < loss.start_s for loss in rebuilds))
             or bool(history.list_losses(fetch.node, fetch.subject, put_s, fetch.end_s))
         )
 
@@ -177,7 +179,8 @@ def check_first_payload(history: History) -> Verdicts:
 
 
 def sum_fault_free_s(history: History, nodes: list[str], start_s: float, end_s: float) -> float:
-    faults = [fault for node in nodes for fault in history.list_faults(node, start_s, end_s, STOP_FAULTS + LINK_FAULTS)]
+    kinds = (*STOP_FAULTS, *LINK_FAULTS, INDEX_LOSS)
+    faults = [fault for node in nodes for fault in history.list_faults(node, start_s, end_s, kinds)]
     total_s, time_s = 0.0, start_s
     for fault in sorted(faults, key=lambda fault: fault.start_s):
         total_s += max(0, fault.start_s - time_s)
@@ -223,7 +226,7 @@ def check_complete_listings(history: History) -> Verdicts:
     expected_ids: dict[str, set[str]] = defaultdict(set)
     for page in history.record.select_exchanges("list"):
         if page.node in STATIONS and page.status == 410:
-            losses = history.list_faults(page.node, 0, page.end_s, ("wipe", "rollback"))
+            losses = history.list_faults(page.node, 0, page.end_s, (*DISK_FAULTS, INDEX_LOSS))
             lost_s = max((fault.start_s for fault in losses), default=page.start_s)
             saved_ids = {key for key, release in history.releases.items() if release.end_s < lost_s}
             expected_ids[page.node] |= listed_ids.pop(page.node, set()) & saved_ids
@@ -253,7 +256,7 @@ def check_intents_persist(history: History) -> Verdicts:
             if any(exchange.end_s + (fault.value or 0) >= INTENT_EXPIRY_S for fault in skews):
                 continue
             for name, time_s in declared_s[exchange.node].items():
-                if not history.list_losses(exchange.node, name, time_s, exchange.end_s):
+                if not history.list_record_losses(exchange.node, name, time_s, exchange.end_s):
                     yield any(intent["name"] == name for intent in exchange.response["intents"]), (name, exchange)
 
 

@@ -5,13 +5,15 @@ import mmap
 import struct
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import closing, suppress
+from dataclasses import replace
 from datetime import datetime, timedelta
 from http.client import HTTPConnection, HTTPException
 from itertools import cycle
 from pathlib import Path
 from random import Random
+from typing import Any
 from urllib.parse import urlencode, urlsplit
 
 from blake3 import blake3
@@ -50,7 +52,7 @@ def format_time(time_s: float) -> str:
 
 class Clients:
     def __init__(self, state_directory: Path, record: Record) -> None:
-        self.record = record
+        self.record, self.state_directory = record, state_directory
         self.bundles_directory = state_directory / "fleet" / "bundles"
         self.endpoints = json.loads((state_directory / "endpoints.json").read_text())
         clock = json.loads((self.bundles_directory / NODES[0] / "clock.json").read_text())
@@ -67,6 +69,14 @@ class Clients:
         while (time_s := self.get_time_s()) < end_s and not self.is_stopped:
             yield time_s
             time.sleep(period_s / SPEED)
+
+    def sleep_until(self, end_s: float) -> None:
+        for _ in self.iterate_until(end_s, 1):
+            pass
+
+    def add_exchange(self, exchange: Exchange, **changes: Any) -> Exchange:
+        self.record.exchanges.append(exchange := replace(exchange, **changes))
+        return exchange
 
     def send_request(
         self,
@@ -99,9 +109,8 @@ class Clients:
             elif member in response:
                 headers = [feature["properties"] | {"id": feature["id"]} for feature in response.pop(member)]
                 response[f"{prefix}headers"] = [{name: item.get(name) for name in HEADER_FIELDS} for item in headers]
-        exchange = Exchange(node, operation, subject, start_s, end_s, status, request or {"target": target}, response)
-        self.record.exchanges.append(exchange)
-        return exchange
+        request = request or {"target": target}
+        return self.add_exchange(Exchange(node, operation, subject, start_s, end_s, status, request, response))
 
     def fetch_payload(self, node: str, operation: str, observation_id: str) -> Exchange:
         return self.send_request(node, operation, f"GET /v1/observations/{observation_id}/payload", observation_id)
@@ -257,7 +266,15 @@ class Clients:
             for observation_id in self.payload_samples:
                 self.fetch_payload(node, "fetch_final", observation_id)
 
-    def run_workload(self, seed: int) -> None:
+    def read_multicast_arrivals(self, robot: str) -> None:
+        """No client can tell how a payload has arrived, so this reads the robot's event log."""
+        for line in (self.state_directory / "events" / f"{robot}.jsonl").read_text().splitlines():
+            if '"transmission"' in line and line.endswith("}"):
+                event = json.loads(line)
+                time_s, id_prefix = (event["real_us"] / 1e6 - self.real_start_s) * SPEED, f"{event['id_prefix']:016x}"
+                self.add_exchange(Exchange(robot, "multicast", id_prefix, time_s, time_s, 200, {}, {}))
+
+    def run_workload(self, seed: int, variant_tasks: list[Callable[[], None]]) -> None:
         tasks: list[tuple[Callable[[str, Random], None], list[str]]] = [
             (self.put_observations, ROBOTS),
             (self.watch_custody, ROBOTS),
@@ -271,15 +288,17 @@ class Clients:
             (self.maintain_budget, [scenario.BUDGET_ROBOT]),
             (self.sample_archive, STATIONS),
         ]
-        with ThreadPoolExecutor(len(tasks) * len(NODES)) as executor:
+        with ThreadPoolExecutor(len(tasks) * len(NODES) + len(variant_tasks)) as executor:
             futures = [
                 executor.submit(task, node, Random(f"{seed} {task.__name__} {node}"))
                 for task, nodes in tasks
                 for node in nodes
             ]
+            futures += map(executor.submit, variant_tasks)
             try:
-                for future in futures:
+                for future in as_completed(futures):
                     future.result()
             finally:
                 self.is_stopped = True
             list(executor.map(self.read_final_state, NODES))
+            list(executor.map(self.read_multicast_arrivals, ROBOTS))

@@ -4,9 +4,9 @@ import re
 from collections.abc import Callable
 from dataclasses import replace
 
-from . import answer_checks, checks
+from . import answer_checks, checks, variant_checks
 from .record import NO_RESPONSE, Exchange, Json
-from .scenario import DISTINCT_KIND, LOAD_END_S, PIN_DURATION_S, SATELLITES, STATIONS
+from .scenario import CYCLE_S, DISTINCT_KIND, LOAD_END_S, PIN_DURATION_S, ROBOTS, SATELLITES, STATIONS
 
 Mutation = Callable[[Exchange], Exchange]
 
@@ -88,3 +88,30 @@ MUTATIONS: dict[checks.Check, Mutation] = {
         "list", lambda item: {"headers": [header | {"source": ""} for header in item.response["headers"]]}
     ),
 }
+
+COMMAND_MUTATIONS: dict[checks.Check, Mutation] = {
+    variant_checks.check_commands: update_response(
+        "final_status", lambda item: {"manifest_number": 1} if item.node in SATELLITES else {}
+    )
+}
+VARIANT_MUTATIONS: dict[str, dict[checks.Check, Mutation]] = {
+    "beam": {variant_checks.check_multicast_payloads: MUTATIONS[checks.check_payload_bytes]},
+    "replace_keys": COMMAND_MUTATIONS
+    | {
+        variant_checks.check_retractions: update_response(
+            "manifest", lambda item: {"source": item.response["source"] or ROBOTS[0]}
+        ),
+        variant_checks.check_stolen_key: replace_status("publish_stolen", 200),
+    },
+    "lose_indexes": {
+        variant_checks.check_background_rebuild: replace_status("fetch_sample", 404, lambda item: item.status == 503)
+    },
+    "previous_executable": COMMAND_MUTATIONS,
+    "dead_station": {
+        variant_checks.check_saving_continues: lambda item: (
+            replace(item, end_s=item.end_s + 3 * CYCLE_S) if item.operation == "state" else item
+        ),
+        variant_checks.check_claims_continue: update_coverage({"unheard_stations": []}),
+    },
+}
+"""By the option that a check needs."""

@@ -11,7 +11,10 @@ DISK_FAULTS = ("wipe", "rollback")
 STOP_FAULTS = (*DISK_FAULTS, "kill", "pause")
 LINK_FAULTS = ("link_down", "link_slow")
 ARCHIVE_OUTAGE = "archive_outage"
-"""The audit applies this fault itself."""
+INDEX_LOSS = "index_loss"
+"""It lasts until the index is rebuilt."""
+AUDIT_FAULTS = (ARCHIVE_OUTAGE, INDEX_LOSS)
+"""The audit applies these itself, and the launcher all others."""
 NO_RESPONSE = 0
 
 
@@ -56,6 +59,8 @@ class Record:
     exchanges: list[Exchange] = field(default_factory=list)
     upgrades_s: dict[str, float | None] = field(default_factory=dict)
     """When each node was killed for its upgrade; None if it kept the previous release. Empty without an upgrade."""
+    variants: list[str] = field(default_factory=list)
+    """The options of the run that have checks of their own."""
 
     def select_exchanges(self, *operations: str) -> list[Exchange]:
         """Returns the exchanges of `operations` in order of completion."""
@@ -73,4 +78,5 @@ def load_record(path: Path) -> Record:
         [Fault(**row) for row in data["faults"]],
         [Exchange(**row) for row in data["exchanges"]],
         data["upgrades_s"],
+        data["variants"],
     )

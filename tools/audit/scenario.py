@@ -6,7 +6,7 @@ from itertools import combinations, pairwise
 from pathlib import Path
 from random import Random
 
-from .record import ARCHIVE_OUTAGE, Contact, Fault, Record
+from .record import AUDIT_FAULTS, Contact, Fault, Record
 
 START = datetime(2027, 7, 1, tzinfo=UTC)
 SPEED = 15
@@ -22,6 +22,9 @@ SATELLITES = [f"satellite-{index}" for index in range(3)]
 STATIONS = [f"station-{index}" for index in range(3)]
 NODES = ROBOTS + SATELLITES + STATIONS
 UPGRADE_ORDERS = ("documented", "random")
+DEAD_STATION = STATIONS[0]
+BEAM_BPS = 800_000
+"""Half of what the four robots' contacts carry together."""
 BUDGET_ROBOT = ROBOTS[1]
 BUDGET_BYTES = 8_000_000
 DISTINCT_KIND = "thaw_hole"
@@ -83,6 +86,17 @@ def draw_faults(random: Random) -> list[Fault]:
     return sorted(faults, key=lambda fault: fault.start_s)
 
 
+def build_dead_station_faults() -> list[Fault]:
+    """One station is dead for most of the load, so that saving needs both others. Robot-0 fills in an outage.
+
+    An upgraded station's claims wait 630 s for a silent one of 0.4.0, which is over before the last station's upgrade.
+    """
+    return [
+        Fault(CYCLE_S / 2, LOAD_END_S, "kill", DEAD_STATION),
+        Fault(CYCLE_S / 2, 3.5 * CYCLE_S, "link_down", ROBOTS[0]),
+    ]
+
+
 def draw_upgrades(random: Random, order: str) -> dict[str, float | None]:
     """Returns each node's time of upgrade. The documented order leaves one satellite and one robot as they are."""
     nodes = STATIONS + SATELLITES[:-1] + ROBOTS[:-1] if order == "documented" else random.sample(NODES, len(NODES))
@@ -94,7 +108,7 @@ def draw_upgrades(random: Random, order: str) -> dict[str, float | None]:
 def build_upgrade_faults(upgrades_s: dict[str, float | None]) -> list[Fault]:
     kills = [Fault(start_s, start_s + 10, "kill", node) for node, start_s in upgrades_s.items() if start_s is not None]
     # The other outages can all precede the upgrade of robot-0, which would then refuse no put on the audited release.
-    return [*kills, Fault(UPGRADE_END_S, LOAD_END_S, "link_down", ROBOTS[0])]
+    return [*kills, Fault(UPGRADE_END_S - CYCLE_S, LOAD_END_S, "link_down", ROBOTS[0])]
 
 
 def write_scenario(directory: Path, record: Record) -> None:
@@ -104,7 +118,7 @@ def write_scenario(directory: Path, record: Record) -> None:
         return {"type": "Feature", "properties": {"name": name}, "geometry": {"type": "Polygon", "coordinates": [ring]}}
 
     areas = [build_area(name, west) for name, west in AREA_WEST_EDGES.items()]
-    launcher_faults = [fault for fault in record.faults if fault.kind != ARCHIVE_OUTAGE]
+    launcher_faults = [fault for fault in record.faults if fault.kind not in AUDIT_FAULTS]
     files = {
         "scenario.toml": [
             f'name = "audit"\nstart = "{START.isoformat()}"\nduration_s = {END_S + 4 * CYCLE_S}',
@@ -130,6 +144,8 @@ def write_scenario(directory: Path, record: Record) -> None:
         "observations.csv": ["time_s,robot,kind,lat,lon,radius_m,importance,size_bytes"],
         "visits.csv": ["robot,area,declared_s,expected_s,entry_s"],
     }
+    if "beam" in record.variants:
+        files["beams.csv"] = ["satellite,down_bps,is_multicast", *(f"{node},{BEAM_BPS},true" for node in SATELLITES)]
     directory.mkdir(parents=True)
     for name, lines in files.items():
         (directory / name).write_text("\n".join(lines) + "\n")
