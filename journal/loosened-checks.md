@@ -61,3 +61,4 @@ By a model that wrote none of these changes. A verdict rests on reading unless i
 | b34236a4: the first release's entries may be joined by the log of passes. | Yes. The test requires that entry, and still compares all other keys. |
 | 81c92629: each case has its own mount namespace. | Yes. Only the isolation changed. |
 | 92b0d79f: two fault tests isolate nodes before their first pass. | Yes. The assertions are the same, and the rover still meets the satellite both before and after the save. |
+| 56d4c255: the simulator stops a later connection on a beam at its contact's volume. | **Looser, and right** after a restart: the satellite cannot know what it had spent, and the emulator drops the same bytes. It also hides overspending after a mere reconnection. First connections are judged as before. |

@@ -18,7 +18,7 @@ fn the_check_changes_no_file_and_lists_the_retraction_that_a_stamp_hid() {
             let [bundle, original] =
                 directories.each_ref().map(|directory| copy_bundle(release, name, directory.path()));
             let (is_success, output) = run_on_bundle("node", &bundle, &["--check"]);
-            assert!(is_success && (output.contains("migrates the index") || release == "6ddc201"), "{output}");
+            assert!(is_success && output.contains("migrates the index"), "{output}");
             if name == "south" {
                 assert_eq!(output.matches("becomes retracted").count(), usize::from(release == "051559b"), "{output}");
             }
