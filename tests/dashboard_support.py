@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 import pytest
-from playwright.sync_api import Browser, Page, Route, expect, sync_playwright
+from playwright.sync_api import Browser, Locator, Page, Route, expect, sync_playwright
 
 from support import REPOSITORY, TIMEOUT_S, Endpoint
 
@@ -51,6 +51,13 @@ def edit_responses(page: Page, path: str, edit: Callable[[Any], None]) -> None:
 def submit_search(page: Page, text: str) -> None:
     page.get_by_label("Area name").fill(text)
     page.get_by_role("button", name="Query", exact=True).click()
+
+
+def measure_box(shape: Locator) -> dict[str, float]:
+    """Return the bounds in pixels, without the stroke. A shape that a refresh has replaced is measured again."""
+    while not (box := shape.evaluate("shape => shape.isConnected && shape.getBoundingClientRect().toJSON()")):
+        pass
+    return dict(box)
 
 
 def wait_for_refreshes(page: Page, path: str) -> None:

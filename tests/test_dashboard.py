@@ -12,7 +12,7 @@ import pytest
 from playwright.sync_api import Error, Page, Request, expect
 
 from dashboard_support import browser as browser
-from dashboard_support import edit_responses, open_dashboard, submit_search, wait_for_refreshes
+from dashboard_support import edit_responses, measure_box, open_dashboard, submit_search, wait_for_refreshes
 from dashboard_support import page as page
 from support import (
     FORMULA_KIND,
@@ -174,7 +174,7 @@ def test_small_hazards_stand_out_and_a_correction_links_to_its_original(
     submit_search(page, "40, 30")
 
     hole = page.locator("#map-observations circle.hazard:not(.marker)")
-    assert hole.evaluate("hole => hole.getBoundingClientRect().width") >= 9
+    assert measure_box(hole)["width"] >= 9
     expect(page.locator("#map-observations > :last-child")).to_have_class("hazard")
     expect(page.locator("#map-observations path.pending")).to_have_css("fill-opacity", "0.2")
     page.locator("#on-board .correction").get_by_role("button", name=original_id[:12]).click()
@@ -206,7 +206,7 @@ def test_a_new_area_does_not_move_the_map(page: Page, station: Endpoint) -> None
     expect(page.locator("#map-areas path")).to_have_count(2)
     submit_search(page, "alder")
     area = page.locator("[data-area=alder]")
-    expected_box = area.bounding_box()
+    expected_box = measure_box(area)
     distant = {
         "properties": {"name": "new"},
         "geometry": {"coordinates": [build_box(-140, 60, -139, 61)["coordinates"]]},
@@ -214,7 +214,7 @@ def test_a_new_area_does_not_move_the_map(page: Page, station: Endpoint) -> None
     edit_responses(page, "areas", lambda areas: areas["features"].append(distant))
     edit_responses(page, "status", lambda status: status.update(manifest_number=1000))
     expect(page.locator("#map-areas path")).to_have_count(3)
-    assert area.bounding_box() == pytest.approx(expected_box, abs=1)
+    assert measure_box(area) == pytest.approx(expected_box, abs=1)
 
 
 def test_hover_focus_and_a_slow_click_survive_refreshes(page: Page, station: Endpoint) -> None:

@@ -11,10 +11,10 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from playwright.sync_api import FloatRect, Locator, Page, Route, expect
+from playwright.sync_api import FloatRect, Page, Route, expect
 
 from dashboard_support import browser as browser
-from dashboard_support import edit_responses, open_dashboard, submit_search, wait_for_refreshes
+from dashboard_support import edit_responses, measure_box, open_dashboard, submit_search, wait_for_refreshes
 from dashboard_support import page as page
 from support import CAIRN, START, Endpoint, build_box, start_cairn, wait_until
 
@@ -82,13 +82,6 @@ def open_area(page: Page, node: Endpoint, name: str = "alder") -> None:
     expect(page.locator("#map-areas path")).to_have_count(len(AREAS))
     submit_search(page, name)
     expect(page.locator("#coverage")).to_be_visible()
-
-
-def measure_box(shape: Locator) -> dict[str, float]:
-    """Return the bounds in pixels, without the stroke. A shape that a refresh has replaced is measured again."""
-    while not (box := shape.evaluate("shape => shape.isConnected && shape.getBoundingClientRect().toJSON()")):
-        pass
-    return dict(box)
 
 
 def get_colour(page: Page, selector: str) -> str:
