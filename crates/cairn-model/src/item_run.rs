@@ -12,7 +12,6 @@
 mod buckets;
 mod builder;
 mod contenders;
-mod depth_map;
 mod essentials;
 mod links;
 mod occlusion;
@@ -28,9 +27,8 @@ mod visibility;
 
 use bytes::{Buf, BufMut};
 
-pub use self::buckets::{BucketReader, RunReader};
+pub use self::buckets::{BucketReader, PoolReader, ReaderPool, RunReader};
 pub use self::builder::{EntryCells, RunBuilder, RunEntry};
-pub use self::contenders::ContenderKeys;
 pub use self::links::DirectCorrections;
 pub use self::pruner::{EssentialItems, Pruner, SelectedItem};
 pub use self::query::{PruningLimits, RunQuery};

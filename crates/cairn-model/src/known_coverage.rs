@@ -108,6 +108,8 @@ pub struct KnownCoverage<'a> {
     amounts: Vec<KindAmounts>,
     /// The id prefix of each added scan. One id can have an item and a summary, and several aliases.
     scan_ids: FxHashSet<u64>,
+    /// Those that `scan_ids` still lacks. A query without summaries and corrections never looks one up.
+    new_scan_ids: Vec<u64>,
     /// A scan with one of these id prefixes is counted, but has no value and covers nothing.
     superseded_ids: FxHashSet<u64>,
     /// `None` unless [`Self::with_missing`] was called.
@@ -129,6 +131,7 @@ impl<'a> KnownCoverage<'a> {
             tiles: FxHashMap::default(),
             amounts,
             scan_ids: FxHashSet::default(),
+            new_scan_ids: Vec::new(),
             superseded_ids: FxHashSet::default(),
             missing: None,
             ground: None,
@@ -145,7 +148,7 @@ impl<'a> KnownCoverage<'a> {
     /// all that it has added, and returns true.
     pub fn supersede_ids(&mut self, id_prefixes: impl IntoIterator<Item = u64>) -> bool {
         let added_ids = FxHashSet::from_iter(id_prefixes);
-        let is_outdated = !self.scan_ids.is_disjoint(&added_ids);
+        let is_outdated = added_ids.iter().any(|id_prefix| self.has_scan(*id_prefix));
         if is_outdated {
             let (superseded_ids, missing) =
                 (std::mem::take(&mut self.superseded_ids), self.missing.as_ref().map(|_| Vec::new()));
@@ -171,7 +174,7 @@ impl<'a> KnownCoverage<'a> {
             let Item { id_prefix, captured_at, size_bytes, ref cells, .. } = *item;
             let importance = item.importance.into();
             if !self.fleet.model.is_distinct(item.kind) {
-                self.scan_ids.insert(id_prefix);
+                self.new_scan_ids.push(id_prefix);
             }
             let capture =
                 Capture { stream: item.alias.stream, id_prefix, kind, captured_at, importance, size_bytes, cells };
@@ -191,8 +194,13 @@ impl<'a> KnownCoverage<'a> {
     }
 
     /// Returns false for a summary whose observation has been added, or that is not [listable](Summary::is_listable).
-    pub fn accepts_summary(&self, summary: &Summary, since: Option<Timestamp>) -> bool {
-        !self.scan_ids.contains(&summary.id_prefix) && summary.is_listable(self.fleet, since)
+    pub fn accepts_summary(&mut self, summary: &Summary, since: Option<Timestamp>) -> bool {
+        summary.is_listable(self.fleet, since) && !self.has_scan(summary.id_prefix)
+    }
+
+    fn has_scan(&mut self, id_prefix: u64) -> bool {
+        self.scan_ids.extend(std::mem::take(&mut self.new_scan_ids));
+        self.scan_ids.contains(&id_prefix)
     }
 
     /// Leaves out a summary that it does not [accept](Self::accepts_summary).

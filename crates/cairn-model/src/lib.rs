@@ -8,6 +8,7 @@ pub mod claim;
 pub mod clock;
 pub mod completeness;
 pub mod envelope;
+pub mod executor;
 pub mod field_report;
 pub mod fix;
 pub mod fleet;

@@ -13,7 +13,7 @@ use crate::grid::{Cell, CellMask, Coverage, Position, Region, Resolution, Tile};
 use crate::route::{Route, iter_crossed_cells};
 use crate::shape::{Rasterizer, Shape, get_max_tile_radius_m};
 
-/// The vectors of a query start with room for this many items. Unused room is never touched, whereas each size that a
+/// From its first match, the vectors of a scan of all rows have room for this many items. Unused room is never touched, whereas each size that a
 /// vector grows through takes memory that the allocator keeps.
 pub const RESERVED_ITEM_COUNT: usize = 1 << 15;
 /// Ground is narrow if the cells around it are over this many times its own. A strip is, at a width of under one cell.

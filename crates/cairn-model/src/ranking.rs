@@ -34,6 +34,7 @@ use self::quotas::SourceQuotas;
 use self::slots::SlotValues;
 pub use self::steps::{Contender, Steps};
 use crate::Timestamp;
+use crate::executor::SerialExecutor;
 use crate::fleet::Fleet;
 use crate::footprint::Footprint;
 use crate::grid::Region;
@@ -175,7 +176,8 @@ pub struct Members<'a> {
 impl<'a> Members<'a> {
     /// The arguments are those of [`rank_candidates`].
     pub fn new(candidates: Candidates<'a>, corrections: &[Correction]) -> Self {
-        let (maxima, repeats) = (candidates.find_maxima(), candidates.find_repeats());
+        let executor = &SerialExecutor::UNDIVIDED;
+        let (maxima, repeats) = (candidates.find_maxima(executor), candidates.find_repeats(executor));
         Self::from_findings(candidates, corrections, maxima, repeats)
     }
 

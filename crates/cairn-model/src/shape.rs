@@ -7,6 +7,8 @@
 mod bitmap;
 mod centres;
 pub mod cover;
+pub(crate) mod depth_map;
+pub(crate) mod disc_filter;
 mod distance;
 mod figures;
 pub(crate) mod local;

@@ -12,6 +12,7 @@ use cairn_model::completeness::CompletenessMarks;
 use cairn_model::envelope::find_header_bytes;
 use cairn_model::fleet::Retractions;
 use cairn_model::footprint::{Footprint, Outline};
+use cairn_model::header_codec::Summary;
 use cairn_model::item::Item;
 use cairn_model::item_run::SelectedItem;
 use cairn_model::observation::ObservationId;
@@ -27,6 +28,7 @@ use crate::index::headers::{find_header_envelope, read_completeness};
 use crate::index::item_row::{ItemRow, decode_id_prefix, get_item_bytes};
 use crate::index::runs::{RowKey, count_sealed_rows};
 use crate::index::tiles::{Holding, list_search_keys};
+use crate::runs::list_unheld_summaries;
 use crate::store::Store;
 
 /// Stepping over this many rows is faster than a new search of the table.
@@ -89,6 +91,11 @@ pub trait ItemSink {
         true
     }
 
+    /// The scan copies the headers of only this many payloads. [`Store::load_headers`] reads the others that are needed.
+    fn get_max_header_count(&self) -> usize {
+        usize::MAX
+    }
+
     /// Is called once, between the last payload and the first header.
     fn end_payloads(&mut self) {}
 }
@@ -127,6 +134,8 @@ pub struct AreaScan {
     pub completeness: CompletenessMarks,
     /// Whatever arrives after the scan has a higher number.
     pub last_arrival: u64,
+    /// Those of [`crate::RunSource::list_unheld_summaries`], if [`Store::split_area_scan`] was asked for them.
+    pub unheld_summaries: Option<Vec<Summary>>,
 }
 
 impl AreaScan {
@@ -143,12 +152,13 @@ impl AreaScan {
         holding: Holding,
         arrival: i64,
     ) -> Result<()> {
-        self.push_row(row, holding, arrival);
+        self.push_row(row, holding, arrival, true);
         self.read_missing_headers(snapshot, self.rows.len() - 1)
     }
 
-    fn push_row(&mut self, row: &ItemRow, holding: Holding, arrival: i64) {
-        let (alias, id_prefix, header) = (row.alias(), row.id_prefix(), self.headers.insert(row.header()));
+    fn push_row(&mut self, row: &ItemRow, holding: Holding, arrival: i64, copies_header: bool) {
+        let (alias, id_prefix) = (row.alias(), row.id_prefix());
+        let header = if copies_header { self.headers.insert(row.header()) } else { None };
         self.rows.push(ScannedRow { alias, holding, id_prefix, arrival, header, is_verified: false });
     }
 
@@ -251,7 +261,7 @@ impl<'a, S: ItemSink> Scanner<'a, S> {
             sink,
             decided_ids: FxHashSet::default(),
             item_row: ItemRow::default(),
-            scan: AreaScan { rows: Vec::with_capacity(RESERVED_ITEM_COUNT), ..AreaScan::default() },
+            scan: AreaScan::default(),
         }
     }
 
@@ -259,6 +269,9 @@ impl<'a, S: ItemSink> Scanner<'a, S> {
         let mut items = &items[..];
         if !self.sink.accept_rows(rows.len()) {
             return Err(StoreError::ScanStopped);
+        }
+        if self.scan.rows.is_empty() && !rows.is_empty() {
+            self.scan.rows.reserve(RESERVED_ITEM_COUNT);
         }
         for EncodedRow { item_bytes, captured_at, arrival } in rows {
             let bytes = items.split_off(..item_bytes).expect("the batch has each item");
@@ -294,7 +307,9 @@ impl<'a, S: ItemSink> Scanner<'a, S> {
             self.decided_ids.remove(&id_prefix);
             return Ok(());
         }
-        self.scan.push_row(&self.item_row, holding, row.arrival);
+        // A header without a payload is not pinned, so a later snapshot may lack it.
+        let copies_header = holding == Holding::Header || self.scan.rows.len() < self.sink.get_max_header_count();
+        self.scan.push_row(&self.item_row, holding, row.arrival, copies_header);
         Ok(())
     }
 }
@@ -330,11 +345,12 @@ impl Store {
     }
 
     /// Returns the two halves of [`Self::scan_area`], which must run at the same time on different threads. The first
-    /// reads the index, and the second calls `sink`.
+    /// reads the index, and the second calls `sink`. `lists_summaries` is for a store that has the payloads of most summaries.
     pub fn split_area_scan(
         &self,
         area: &QueryArea,
         filter: ScanFilter<'_>,
+        lists_summaries: bool,
         sink: impl ItemSink + Send,
     ) -> (impl FnOnce() -> Result<AreaScan>, impl FnOnce() + Send) {
         let (batch_sender, batch_receiver) = mpsc::sync_channel(MAX_QUEUED_BATCH_COUNT);
@@ -343,7 +359,10 @@ impl Store {
             self.scan_snapshot(filter, |snapshot| {
                 let read =
                     read_rows(snapshot, area, filter, move |batch| batch_sender.send(batch).map_err(report_stop));
-                scan_receiver.recv().map_err(report_stop)?.and_then(|scan| read.map(|()| scan))
+                let list_summaries = || list_unheld_summaries(self, snapshot, area, filter);
+                let summaries = read.and_then(|()| lists_summaries.then(list_summaries).transpose());
+                let scan = scan_receiver.recv().map_err(report_stop)??;
+                Ok(AreaScan { unheld_summaries: summaries?, ..scan })
             })
         };
         let match_rows = move || {

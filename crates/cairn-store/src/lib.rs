@@ -83,7 +83,7 @@ pub use payload::PayloadReader;
 pub use quarantine::QuarantineSummary;
 pub use rebuild::{IndexBuilder, PackPreparer, PackRows, RebuildLimits, RebuildProgress};
 pub use repair::{RepairReport, check_directory, repair_directory, visit_indexed_packs};
-pub use runs::{RunLimits, RunPages, RunScan, RunSealer, RunSource, SealerProgress, SharedSnapshot};
+pub use runs::{RunLimits, RunScan, RunSealer, RunSource, SealerProgress, SharedSnapshot};
 pub use scrub::{DamageReport, ScrubReport};
 pub use store::Store;
 pub use writer::{PutWriter, ReceptionWriter, StoredPayload};

@@ -10,6 +10,7 @@ mod scan;
 mod sealer;
 mod summaries;
 
-pub use self::pages::{RunPages, SharedSnapshot};
+pub use self::pages::SharedSnapshot;
 pub use self::scan::{RunScan, RunSource};
 pub use self::sealer::{RunLimits, RunSealer, SealerProgress};
+pub(crate) use self::summaries::list_unheld_summaries;

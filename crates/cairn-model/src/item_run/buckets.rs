@@ -8,6 +8,7 @@ use super::query::RunQuery;
 use super::sites::Site;
 use super::{Bucket, Column, EntryExtent, EntryGrade, EntryIdentity, Record, RunHeader};
 use crate::Timestamp;
+use crate::executor::Executor;
 use crate::footprint::{Footprint, Outline};
 use crate::grid::{Cell, Coverage};
 use crate::query_area::Clipper;
@@ -15,6 +16,9 @@ use crate::ranking::CorrectionStatus;
 use crate::shape::Shape;
 use crate::shape::local::Contact;
 use crate::value::KindId;
+
+/// The first read of a bucket's newest grades has this many, and each further one twice as many.
+const MIN_READ_GRADE_COUNT: u32 = 8;
 
 /// The storage of the runs of one query. `run_index` is an index into the headers of the [`RunQuery`].
 pub trait RunReader {
@@ -31,6 +35,23 @@ pub trait RunReader {
 
     /// Returns the outline of an entry that has one.
     fn read_outline(&mut self, run_index: usize, captured_at: Timestamp, arrival: i64) -> Result<Outline, Self::Error>;
+}
+
+/// The reader of one task of a [`ReaderPool`].
+pub type PoolReader<'a, 'b, E> = BucketReader<'a, dyn RunReader<Error = E> + 'b>;
+
+/// Threads that can each read the runs of one query.
+pub trait ReaderPool<'a> {
+    type Error: Send;
+
+    fn get_executor(&self) -> &impl Executor;
+
+    /// As [`Executor::map_tasks`]. A task must not use the pool.
+    fn read_runs<I: Send, O: Send>(
+        &self,
+        tasks: Vec<I>,
+        operation: impl Fn(&mut PoolReader<'a, '_, Self::Error>, I) -> Result<O, Self::Error> + Send + Sync,
+    ) -> Result<Vec<O>, Self::Error>;
 }
 
 /// A bucket of a queried kind, cut off at the query's `since`.
@@ -63,15 +84,15 @@ pub struct Match {
 }
 
 /// The reads of one thread.
-pub struct BucketReader<'a, R> {
+pub struct BucketReader<'a, R: ?Sized> {
     pub(super) run_query: &'a RunQuery<'a>,
     /// By run: whether it has a revoked source.
     has_revoked_source: Vec<bool>,
-    reader: R,
     bytes: Vec<u8>,
     /// By [`Bucket::footprint_hash`] and cell.
     uniform_matches: FxHashMap<(u64, Cell), bool>,
     clipper: Clipper<'a>,
+    reader: R,
 }
 
 impl<'a, R: RunReader> BucketReader<'a, R> {
@@ -88,7 +109,9 @@ impl<'a, R: RunReader> BucketReader<'a, R> {
             clipper: Clipper::new(area.region(), area.resolution()),
         }
     }
+}
 
+impl<R: RunReader + ?Sized> BucketReader<'_, R> {
     pub(super) fn iter_records<T: Record>(
         &mut self,
         run_index: u32,
@@ -112,6 +135,26 @@ impl<'a, R: RunReader> BucketReader<'a, R> {
         Ok(())
     }
 
+    /// Returns `near` without the entries whose capture times fail `is_recent`, which must hold for every time after one that
+    /// passes. Replaces `grades` with those of the remaining entries. The totals of the result are still those of all.
+    pub(super) fn load_recent_grades<'b>(
+        &mut self,
+        near: &NearBucket<'b>,
+        is_recent: impl Fn(Timestamp) -> bool,
+        grades: &mut Vec<EntryGrade>,
+    ) -> Result<NearBucket<'b>, R::Error> {
+        grades.clear();
+        let Range { mut start, end } = near.get_indexes();
+        let mut count = if is_recent(near.bucket.oldest_at) { near.bucket.entry_count } else { MIN_READ_GRADE_COUNT };
+        while start < end && start - near.first_index == grades.len() as u32 {
+            let read = self.iter_records::<EntryGrade>(near.run_index, start..end.min(start + count))?;
+            grades.extend(read.take_while(|grade| is_recent(grade.captured_at)));
+            (start, count) = (start + count, 2 * count);
+        }
+        let oldest_at = grades.last().map_or(near.bucket.oldest_at, |grade| grade.captured_at);
+        Ok(NearBucket { bucket: Bucket { entry_count: grades.len() as u32, oldest_at, ..near.bucket }, ..*near })
+    }
+
     /// Replaces `matches` with those of the bucket.
     pub(super) fn load_matches(&mut self, near: &NearBucket, matches: &mut Vec<Match>) -> Result<(), R::Error> {
         matches.clear();
@@ -130,14 +173,19 @@ impl<'a, R: RunReader> BucketReader<'a, R> {
             return Ok(());
         }
         // A disc that covers the centre of a cell of the ground also intersects the ground. A wide one has that of its own.
-        matches.retain(|Match { extent, .. }| {
-            match ground.test_disc(site.map.project_position(extent.position), extent.get_radius_m()) {
-                Contact::Undecided => {
-                    shape.intersects(&Shape::from_disc(extent.position.to_coord(), extent.get_radius_m()))
-                }
-                contact => contact == Contact::Intersecting,
+        // A branch on each result would be mispredicted for every other entry near the boundary.
+        let mut match_count = 0;
+        for index in 0..matches.len() {
+            let entry @ Match { extent, .. } = matches[index];
+            let (point, radius_m) = (site.map.project_position(extent.position), extent.get_radius_m());
+            let (mut is_match, is_undecided) = ground.classify_disc(point, radius_m);
+            if is_undecided {
+                is_match = shape.intersects(&Shape::from_disc(extent.position.to_coord(), radius_m));
             }
-        });
+            matches[match_count] = entry;
+            match_count += usize::from(is_match);
+        }
+        matches.truncate(match_count);
         Ok(())
     }
 

@@ -32,7 +32,7 @@ pub fn get_membership(kind: Option<&Kind>, is_correction: bool, status: Correcti
 }
 
 /// The most valuable contenders among some buckets.
-pub struct ContenderKeys(pub(super) BinaryHeap<Reverse<(Priority, EntryKey)>>);
+pub struct ContenderKeys(pub BinaryHeap<Reverse<(Priority, EntryKey)>>);
 
 /// The upper bounds over some buckets.
 #[derive(Clone, Copy, Default)]
@@ -121,7 +121,7 @@ impl ContenderSearch<'_> {
     }
 
     /// Returns the most valuable `max_count` contenders of `buckets` that are not selected. `earliest_times` is by class.
-    pub fn find_keys<'b, R: RunReader>(
+    pub fn find_keys<'b, R: RunReader + ?Sized>(
         &self,
         reader: &mut BucketReader<R>,
         buckets: impl Iterator<Item = (usize, &'b NearBucket<'b>)>,
@@ -151,14 +151,11 @@ impl ContenderSearch<'_> {
             {
                 continue;
             }
-            reader.load_matches(near, &mut matches)?;
-            reader.load_grades(near, &mut grades)?;
+            let recent = reader.load_recent_grades(near, |time| time >= earliest_times[class], &mut grades)?;
+            reader.load_matches(&recent, &mut matches)?;
             for entry in &matches {
                 let (key, grade) =
                     ((bucket_index as u32, entry.index), grades[(entry.index - near.first_index) as usize]);
-                if grade.captured_at < earliest_times[class] {
-                    break;
-                }
                 let Some(mut contender) = self.describe_entry(reader, near, (*entry, grade), bound)? else { continue };
                 if !has_room(&best, &contender)
                     || !self.may_matter_anywhere(&contender)
@@ -179,7 +176,7 @@ impl ContenderSearch<'_> {
     }
 
     /// Narrows the `bound` of its bucket to one entry, apart from its slots. Returns `None` if a listed item replaces it.
-    fn describe_entry<R: RunReader>(
+    fn describe_entry<R: RunReader + ?Sized>(
         &self,
         reader: &mut BucketReader<R>,
         near: &NearBucket,
@@ -207,7 +204,7 @@ impl ContenderSearch<'_> {
     }
 
     /// Each further column is read only if the entry passes without it. `cells` include those of its slots.
-    fn test_entry<R: RunReader>(
+    fn test_entry<R: RunReader + ?Sized>(
         &self,
         reader: &mut BucketReader<R>,
         near: &NearBucket,
@@ -234,7 +231,7 @@ impl ContenderSearch<'_> {
 }
 
 /// Replaces `cells` with those of the entry's slots, or for a wide disc with a few more. Returns their number.
-fn load_slot_cells<R: RunReader>(
+fn load_slot_cells<R: RunReader + ?Sized>(
     reader: &mut BucketReader<R>,
     near: &NearBucket,
     (Match { index, extent }, grade): (Match, EntryGrade),

@@ -4,10 +4,12 @@
 //! pass through a sample point. An entry that is unconfirmed, or was captured after the node's time, makes no other dispensable.
 
 mod compaction;
+mod shards;
 
 use rustc_hash::FxHashSet;
 
 use self::compaction::Overflow;
+pub use self::shards::find_essential_keys;
 use super::buckets::{BucketReader, Match, NearBucket, RunReader};
 use super::query::RunQuery;
 use super::sample_points::UncoveredPoints;
@@ -40,6 +42,10 @@ pub enum Layer {
 }
 
 impl Layer {
+    pub fn may_have_entries(self, near: &NearBucket) -> bool {
+        self != Self::Superseded || near.bucket.has_predecessors
+    }
+
     pub fn contains(self, kind: &Kind, status: CorrectionStatus) -> bool {
         match status {
             CorrectionStatus::Uncorrected => self != Self::Superseded,
@@ -73,7 +79,7 @@ pub struct EssentialKeys {
     pub overflow: MatchAmount,
 }
 
-pub struct Essentials<'a> {
+struct Essentials<'a> {
     run_query: &'a RunQuery<'a>,
     kind: &'a Kind,
     layer: Layer,
@@ -86,6 +92,8 @@ pub struct Essentials<'a> {
     /// The front of scans is compacted at this length.
     max_front_count: usize,
     overflow: Option<Overflow<'a>>,
+    /// Those of the merged shards.
+    merged_overflows: Vec<Overflow<'a>>,
     /// Only for a distinct kind.
     points: Option<UncoveredPoints<'a>>,
     /// The footprints of uniform buckets whose points are marked.
@@ -97,7 +105,7 @@ pub struct Essentials<'a> {
 }
 
 impl<'a> Essentials<'a> {
-    pub fn new(run_query: &'a RunQuery<'a>, kind: &'a Kind, layer: Layer) -> Self {
+    fn new(run_query: &'a RunQuery<'a>, kind: &'a Kind, layer: Layer) -> Self {
         let has_scans = !kind.is_distinct && layer == Layer::Current;
         let lists_all = run_query.query.selection == Selection::All;
         let has_points = kind.is_distinct && (layer == Layer::Current || (layer == Layer::Superseded && lists_all));
@@ -112,6 +120,7 @@ impl<'a> Essentials<'a> {
             visibility: has_scans.then(create_visibility),
             max_front_count: run_query.limits.min_compacted_count,
             overflow: None,
+            merged_overflows: Vec::new(),
             points: has_points.then(|| UncoveredPoints::new(run_query.get_sample_positions())),
             marked_hashes: FxHashSet::default(),
             max_value: 0.0,
@@ -131,7 +140,7 @@ impl<'a> Essentials<'a> {
     }
 
     /// Reads the matches of `near` that may be essential. Buckets are cheapest newest first.
-    pub fn add_bucket<R: RunReader>(
+    fn add_bucket<R: RunReader + ?Sized>(
         &mut self,
         reader: &mut BucketReader<R>,
         near: &NearBucket<'a>,
@@ -158,16 +167,20 @@ impl<'a> Essentials<'a> {
             return Ok(());
         }
         let (mut matches, mut grades) = (std::mem::take(&mut self.matches), std::mem::take(&mut self.grades));
-        reader.load_matches_by_status(near, |status| self.layer.contains(self.kind, status), &mut matches)?;
+        // This saves most entries a logarithm, and most buckets the tests of their older entries.
+        let may_be_essential = |captured_at| importance_term + self.compute_time_term(captured_at) >= min_precedence;
+        let mut loaded = *near;
         if needs_grades {
-            reader.load_grades(near, &mut grades)?;
+            let is_needed = |captured_at| sums_values || may_be_essential(captured_at);
+            loaded = reader.load_recent_grades(near, is_needed, &mut grades)?;
         }
+        let loaded = if may_cover_points { near } else { &loaded };
+        reader.load_matches_by_status(loaded, |status| self.layer.contains(self.kind, status), &mut matches)?;
         for entry in matches.iter().take_while(|_| needs_grades) {
-            let grade = grades[(entry.index - near.first_index) as usize];
+            let Some(&grade) = grades.get((entry.index - near.first_index) as usize) else { break };
             if sums_values && grade.captured_at <= now {
                 self.add_uncovering_value(reader, near, *entry, grade)?;
             }
-            // This saves most entries a logarithm.
             if grade.captured_at <= now && importance_term + self.compute_time_term(grade.captured_at) >= min_precedence
             {
                 self.add_to_front(reader, near, (bucket_index, entry.index), (entry.extent, grade), thresholds)?;
@@ -177,13 +190,11 @@ impl<'a> Essentials<'a> {
             self.cover_points(reader, near, bucket_index, &matches)?;
         }
         (self.matches, self.grades) = (matches, grades);
-        if self.visibility.is_some() && self.front.len() >= self.max_front_count {
-            self.compact_front();
-        }
+        self.limit_front();
         Ok(())
     }
 
-    fn find_slots<R: RunReader>(
+    fn find_slots<R: RunReader + ?Sized>(
         &self,
         reader: &mut BucketReader<R>,
         near: &NearBucket,
@@ -201,7 +212,7 @@ impl<'a> Essentials<'a> {
         }
     }
 
-    fn add_uncovering_value<R: RunReader>(
+    fn add_uncovering_value<R: RunReader + ?Sized>(
         &mut self,
         reader: &mut BucketReader<R>,
         near: &NearBucket,
@@ -226,7 +237,7 @@ impl<'a> Essentials<'a> {
 
     /// The entry is not the most valuable in a slot if its precedence is below the first of `thresholds`, and is hidden if
     /// it is below the second.
-    fn add_to_front<R: RunReader>(
+    fn add_to_front<R: RunReader + ?Sized>(
         &mut self,
         reader: &mut BucketReader<R>,
         near: &NearBucket<'a>,
@@ -289,7 +300,7 @@ impl<'a> Essentials<'a> {
         Ok(())
     }
 
-    fn cover_points<R: RunReader>(
+    fn cover_points<R: RunReader + ?Sized>(
         &mut self,
         reader: &mut BucketReader<R>,
         near: &NearBucket,
@@ -327,14 +338,17 @@ impl<'a> Essentials<'a> {
         });
     }
 
-    pub fn into_keys(mut self) -> EssentialKeys {
-        self.filter_front();
+    /// Call it after [`Self::filter_front`].
+    fn into_keys(self) -> EssentialKeys {
         let mut keys = self.certain_keys;
         keys.extend(self.front.iter().map(|entry| entry.key));
         let covered_positions = self.points.map(|points| points.list_covered_positions()).unwrap_or_default();
         let mut essential =
             EssentialKeys { keys, covered_positions, uncovering_value: self.uncovering_value, ..Default::default() };
-        self.overflow.into_iter().for_each(|overflow| overflow.complete_keys(&mut essential));
+        self.overflow
+            .into_iter()
+            .chain(self.merged_overflows)
+            .for_each(|overflow| overflow.complete_keys(&mut essential));
         essential
     }
 }

@@ -5,9 +5,9 @@
 use rustc_hash::FxHashMap;
 
 use super::builder::BuiltEntry;
-use super::depth_map::DepthMap;
 use super::{OUTLINE_MARGIN_M, get_max_entry_radius_m};
 use crate::grid::{Cell, Position, Resolution};
+use crate::shape::depth_map::DepthMap;
 use crate::shape::get_max_cell_radius_m;
 use crate::shape::local::FlatMap;
 use crate::value::Kind;

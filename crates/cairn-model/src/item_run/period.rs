@@ -7,7 +7,7 @@ use crate::ranking::CorrectionStatus;
 
 /// Returns the newest and the oldest of the confirmed matches up to the node's time whose status passes `is_accepted`.
 /// `buckets` have their indexes, and are cheapest newest first.
-pub fn find_period_ends<'a, R: RunReader>(
+pub fn find_period_ends<'a, R: RunReader + ?Sized>(
     reader: &mut BucketReader<R>,
     buckets: impl DoubleEndedIterator<Item = (usize, &'a NearBucket<'a>)> + Clone,
     is_accepted: impl Fn(CorrectionStatus) -> bool + Copy,
@@ -18,7 +18,7 @@ pub fn find_period_ends<'a, R: RunReader>(
     Ok(newest.into_iter().chain(oldest))
 }
 
-fn find_extreme<'a, R: RunReader>(
+fn find_extreme<'a, R: RunReader + ?Sized>(
     reader: &mut BucketReader<R>,
     buckets: impl Iterator<Item = (usize, &'a NearBucket<'a>)>,
     is_accepted: impl Fn(CorrectionStatus) -> bool + Copy,
@@ -42,7 +42,7 @@ fn find_extreme<'a, R: RunReader>(
     Ok(best.map(|(_, key)| key))
 }
 
-pub fn list_future_entries<'a, R: RunReader>(
+pub fn list_future_entries<'a, R: RunReader + ?Sized>(
     reader: &mut BucketReader<R>,
     buckets: impl Iterator<Item = (usize, &'a NearBucket<'a>)>,
 ) -> Result<Vec<EntryKey>, R::Error> {

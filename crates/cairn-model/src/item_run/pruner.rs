@@ -9,14 +9,15 @@ use std::ops::Range;
 
 use rustc_hash::FxHashSet;
 
-use super::buckets::{BucketReader, NearBucket, RunReader};
-use super::contenders::{BucketBounds, ContenderKeys, ContenderSearch, get_membership};
-use super::essentials::{EntryKey, Essentials, Layer};
+use super::buckets::{BucketReader, NearBucket, ReaderPool, RunReader};
+use super::contenders::{BucketBounds, ContenderSearch, get_membership};
+use super::essentials::{EntryKey, EssentialKeys, Layer, find_essential_keys};
 use super::period::{find_period_ends, list_future_entries};
 use super::query::RunQuery;
 use super::survey::{KindSurvey, MatchAmount, RunSurvey};
 use super::{EntryExtent, EntryGrade, EntryIdentity, compute_cell_value};
 use crate::Timestamp;
+use crate::executor::Executor;
 use crate::footprint::{Footprint, Outline};
 use crate::grid::Position;
 use crate::item::Item;
@@ -27,6 +28,8 @@ use crate::value::{Kind, KindId};
 const MIN_CONTENDER_COUNT: usize = 2048;
 /// The shards of a search for contenders take turns at this many buckets, because the newest cost most.
 const SHARD_STRIDE: usize = 64;
+/// A task reads at least this many selected entries.
+const MIN_TASK_ENTRY_COUNT: usize = 128;
 
 pub struct SelectedItem {
     pub item: Item,
@@ -120,7 +123,10 @@ impl<'a> Pruner<'a> {
         self.bounds.iter().enumerate().any(|(class, bounds)| BucketBounds::has_links(class) && !bounds.is_empty())
     }
 
-    fn list_future_entries<R: RunReader>(&self, reader: &mut BucketReader<R>) -> Result<Vec<EntryKey>, R::Error> {
+    fn list_future_entries<R: RunReader + ?Sized>(
+        &self,
+        reader: &mut BucketReader<R>,
+    ) -> Result<Vec<EntryKey>, R::Error> {
         let segments = self.segments.iter().filter(|(_, newest_at)| *newest_at > self.run_query.now);
         list_future_entries(
             reader,
@@ -133,19 +139,26 @@ impl<'a> Pruner<'a> {
         self.omitted.required_bytes += amount.size_bytes;
     }
 
-    /// Call it at most once, first.
-    pub fn select_essentials<R: RunReader>(
-        &mut self,
+    fn find_essential_keys<P: ReaderPool<'a>>(
+        &self,
+        pool: &P,
+        kind: &'a Kind,
+        layer: Layer,
+    ) -> Result<EssentialKeys, P::Error> {
+        let runs = Vec::from_iter(self.segments.iter().map(|(indexes, _)| indexes.clone()));
+        find_essential_keys(pool, (self.run_query, kind, layer), &self.buckets, &runs)
+    }
+
+    /// Returns the entries that are dated in the future, and the oldest and the newest of each of `layers`.
+    fn find_dated_keys<R: RunReader + ?Sized>(
+        &self,
         reader: &mut BucketReader<R>,
-    ) -> Result<EssentialItems, R::Error> {
-        let Some(kind) = self.definition else { return Ok(EssentialItems::default()) };
-        let (mut keys, mut covered_positions) = (self.list_future_entries(reader)?, Vec::new());
-        let has_superseded = kind.is_distinct && self.has_links();
-        for layer in [Layer::Current].into_iter().chain(has_superseded.then_some(Layer::Superseded)) {
-            let buckets = self.buckets.iter().copied().enumerate();
-            let buckets = buckets.filter(|(_, near)| layer == Layer::Current || near.bucket.has_predecessors);
-            let mut essentials = Essentials::new(self.run_query, kind, layer);
-            buckets.clone().try_for_each(|(index, near)| essentials.add_bucket(reader, near, index as u32))?;
+        kind: &Kind,
+        layers: &[Layer],
+    ) -> Result<Vec<EntryKey>, R::Error> {
+        let mut keys = self.list_future_entries(reader)?;
+        for layer in layers {
+            let buckets = self.buckets.iter().copied().enumerate().filter(|(_, near)| layer.may_have_entries(near));
             let is_in_layer = |status| layer.contains(kind, status);
             keys.extend(find_period_ends(reader, buckets.clone(), is_in_layer)?);
             if !kind.is_distinct && self.has_links() {
@@ -153,23 +166,33 @@ impl<'a> Pruner<'a> {
                 let corrections = buckets.filter(|(_, near)| near.bucket.has_corrections);
                 keys.extend(find_period_ends(reader, corrections, is_in_layer)?);
             }
-            let essential = essentials.into_keys();
+        }
+        Ok(keys)
+    }
+
+    /// Call it at most once, first.
+    pub fn select_essentials<P: ReaderPool<'a>>(&mut self, pool: &P) -> Result<EssentialItems, P::Error> {
+        let Some(kind) = self.definition else { return Ok(EssentialItems::default()) };
+        let has_superseded = kind.is_distinct && self.has_links();
+        let layers = if has_superseded { &[Layer::Current, Layer::Superseded][..] } else { &[Layer::Current] };
+        let mut keys = pool.read_runs(vec![()], |reader, ()| self.find_dated_keys(reader, kind, layers))?.concat();
+        let mut covered_positions = Vec::new();
+        for layer in layers {
+            let essential = self.find_essential_keys(pool, kind, *layer)?;
             keys.extend(essential.keys);
             covered_positions.extend(essential.covered_positions);
             self.omitted.uncovering_value += essential.uncovering_value;
             self.count_as_required(essential.overflow);
         }
-        Ok(EssentialItems { items: self.select_entries(reader, keys)?, covered_positions })
+        Ok(EssentialItems { items: self.select_entries(pool, keys)?, covered_positions })
     }
 
     /// Selects the entries that may be the newest valid one of a cell of the region, among those without a correction.
-    pub fn select_newest<R: RunReader>(&mut self, reader: &mut BucketReader<R>) -> Result<Vec<SelectedItem>, R::Error> {
+    pub fn select_newest<P: ReaderPool<'a>>(&mut self, pool: &P) -> Result<Vec<SelectedItem>, P::Error> {
         let Some(kind) = self.definition else { return Ok(Vec::new()) };
-        let mut essentials = Essentials::new(self.run_query, kind, Layer::Newest);
-        self.buckets.iter().zip(0..).try_for_each(|(near, index)| essentials.add_bucket(reader, near, index))?;
-        let mut keys = self.list_future_entries(reader)?;
-        keys.extend(essentials.into_keys().keys);
-        self.select_entries(reader, keys)
+        let mut keys = pool.read_runs(vec![()], |reader, ()| self.list_future_entries(reader))?.concat();
+        keys.extend(self.find_essential_keys(pool, kind, Layer::Newest)?.keys);
+        self.select_entries(pool, keys)
     }
 
     /// `is_unchanged` says that the steps have [the thresholds](Steps::has_same_thresholds) of the previous round's.
@@ -177,30 +200,24 @@ impl<'a> Pruner<'a> {
         !(is_unchanged && self.is_settled)
     }
 
-    /// Searches one of `shard_count` parts of the buckets. `steps` are those of a ranking of all that is selected so far. It
-    /// is final if no kind has a contender.
-    pub fn find_contenders<R: RunReader>(
-        &self,
-        reader: &mut BucketReader<R>,
+    /// Selects the most valuable contenders. `steps` are those of a ranking of all that is selected so far. It is final if no
+    /// kind has a contender.
+    pub fn select_contenders<P: ReaderPool<'a>>(
+        &mut self,
+        pool: &P,
         steps: &Steps,
-        (shard_index, shard_count): (usize, usize),
-    ) -> Result<ContenderKeys, R::Error> {
-        let &Self { run_query: &RunQuery { now, .. }, kind, definition, max_contender_count: max_count, .. } = self;
+    ) -> Result<Vec<SelectedItem>, P::Error> {
+        let &mut Self { run_query: &RunQuery { now, .. }, kind, definition, max_contender_count: max_count, .. } = self;
         let search = ContenderSearch { steps, selected_keys: &self.selected_keys, kind, definition, now, max_count };
         let earliest_times = std::array::from_fn(|class| search.find_earliest_time(class, self.bounds[class]));
         let earliest_at = earliest_times.into_iter().min();
         let segments = self.segments.iter().filter(|(_, newest_at)| Some(*newest_at) >= earliest_at);
         let indexes = segments.flat_map(|(indexes, _)| indexes.clone());
-        let indexes = indexes.filter(|index| index / SHARD_STRIDE % shard_count == shard_index);
-        search.find_keys(reader, indexes.map(|index| (index, self.buckets[index])), earliest_times)
-    }
-
-    /// Selects the most valuable contenders of all shards.
-    pub fn select_contenders<R: RunReader>(
-        &mut self,
-        reader: &mut BucketReader<R>,
-        shards: Vec<ContenderKeys>,
-    ) -> Result<Vec<SelectedItem>, R::Error> {
+        let shard_count = pool.get_executor().count_tasks(indexes.clone().count(), SHARD_STRIDE);
+        let shards = pool.read_runs((0..shard_count).collect(), |reader, shard_index| {
+            let indexes = indexes.clone().filter(|index| index / SHARD_STRIDE % shard_count == shard_index);
+            search.find_keys(reader, indexes.map(|index| (index, self.buckets[index])), earliest_times)
+        })?;
         let mut contenders = Vec::from_iter(shards.into_iter().flat_map(|shard| shard.0));
         let has_all = contenders.len() < self.max_contender_count;
         if !has_all {
@@ -208,30 +225,58 @@ impl<'a> Pruner<'a> {
             contenders.truncate(self.max_contender_count);
             self.max_contender_count = self.max_contender_count.saturating_mul(2);
         }
-        let items = self.select_entries(reader, contenders.into_iter().map(|contender| contender.0.1).collect())?;
+        let items = self.select_entries(pool, contenders.into_iter().map(|contender| contender.0.1).collect())?;
         let is_distinct = self.definition.is_some_and(|kind| kind.is_distinct);
         self.is_settled = has_all && items.iter().all(|selected| !is_distinct && !selected.item.is_correction);
         Ok(items)
     }
 
     /// It skips those that are selected already.
-    fn select_entries<R: RunReader>(
+    fn select_entries<P: ReaderPool<'a>>(
         &mut self,
-        reader: &mut BucketReader<R>,
+        pool: &P,
         mut keys: Vec<EntryKey>,
-    ) -> Result<Vec<SelectedItem>, R::Error> {
+    ) -> Result<Vec<SelectedItem>, P::Error> {
         // In this order, each page is read once.
         keys.sort_unstable();
         keys.retain(|key| self.selected_keys.insert(*key));
-        keys.into_iter().map(|key| self.select_entry(reader, key)).collect()
+        let tasks =
+            keys.chunks(keys.len().div_ceil(pool.get_executor().count_tasks(keys.len(), MIN_TASK_ENTRY_COUNT)).max(1));
+        let entries = pool.read_runs(tasks.collect(), |reader, keys| {
+            keys.iter().map(|key| self.read_entry(reader, *key)).collect::<Result<Vec<_>, _>>()
+        })?;
+        let mut items = Vec::with_capacity(keys.len());
+        for (selected, status) in entries.into_iter().flatten() {
+            self.subtract_omitted(&selected.item, status);
+            items.push(selected);
+        }
+        Ok(items)
     }
 
-    fn select_entry<R: RunReader>(
-        &mut self,
+    fn subtract_omitted(&mut self, item: &Item, status: CorrectionStatus) {
+        let &RunQuery { area, fleet, now, .. } = self.run_query;
+        let (omitted, size_bytes) = (&mut self.omitted, u64::from(item.size_bytes));
+        omitted.item_count -= 1;
+        omitted.size_bytes -= size_bytes;
+        if get_membership(self.definition, item.is_correction, status) == Membership::Required {
+            omitted.required_count -= 1;
+            omitted.required_bytes -= size_bytes;
+        }
+        if let Some(kind) = self.definition.filter(|kind| kind.is_distinct && item.captured_at <= now)
+            && !item.cells.overlaps(area.region())
+            && !fleet.retractions.is_unconfirmed(item.id_prefix, item.alias.stream)
+        {
+            let value = compute_cell_value(kind, item.importance, item.captured_at, now);
+            omitted.uncovering_value = (omitted.uncovering_value - value).max(0.0);
+        }
+    }
+
+    fn read_entry<R: RunReader + ?Sized>(
+        &self,
         reader: &mut BucketReader<R>,
         (bucket_index, index): EntryKey,
-    ) -> Result<SelectedItem, R::Error> {
-        let (&RunQuery { area, fleet, now, .. }, near) = (self.run_query, self.buckets[bucket_index as usize]);
+    ) -> Result<(SelectedItem, CorrectionStatus), R::Error> {
+        let near = self.buckets[bucket_index as usize];
         let extent: EntryExtent = reader.read_record(near, index)?;
         let EntryGrade { captured_at, importance, cell_bits } = reader.read_record(near, index)?;
         let EntryIdentity { alias, id_prefix, arrival } = reader.read_record(near, index)?;
@@ -241,20 +286,6 @@ impl<'a> Pruner<'a> {
         } else {
             near.site.rings.decode_cells(cell_bits)
         };
-        let (omitted, size_bytes) = (&mut self.omitted, u64::from(extent.size_bytes));
-        omitted.item_count -= 1;
-        omitted.size_bytes -= size_bytes;
-        if get_membership(self.definition, is_correction, reader.find_status(near, index)?) == Membership::Required {
-            omitted.required_count -= 1;
-            omitted.required_bytes -= size_bytes;
-        }
-        if let Some(kind) = self.definition.filter(|kind| kind.is_distinct && captured_at <= now)
-            && !cells.overlaps(area.region())
-            && !fleet.retractions.is_unconfirmed(id_prefix, alias.stream)
-        {
-            let value = compute_cell_value(kind, importance, captured_at, now);
-            omitted.uncovering_value = (omitted.uncovering_value - value).max(0.0);
-        }
         let item = Item {
             alias,
             id_prefix,
@@ -268,6 +299,6 @@ impl<'a> Pruner<'a> {
             radius_m: extent.get_radius_m() as f32,
             outline: None,
         };
-        Ok(SelectedItem { item, arrival, radius_m: extent.get_radius_m(), outline })
+        Ok((SelectedItem { item, arrival, radius_m: extent.get_radius_m(), outline }, reader.find_status(near, index)?))
     }
 }

@@ -13,18 +13,20 @@ use crate::query_area::QueryArea;
 use crate::ranking::{CorrectionGraph, Query};
 use crate::shape::cover::list_sample_positions;
 
-/// Bounds on the scans of one kind that a query holds because they may be visible.
+/// The first two bound the scans of one kind that a thread holds because they may be visible.
 #[derive(Clone, Copy, Debug)]
 pub struct PruningLimits {
     /// At this many, and after each doubling, it drops those that the exact test proves hidden.
     pub min_compacted_count: usize,
     /// If more remain, the least valuable count as visible without further proof. At least the largest limit of a query.
     pub max_visible_count: usize,
+    /// One thread reads the newest runs until it has this many buckets for each cell, before all threads share the others.
+    pub serial_buckets_per_site: usize,
 }
 
 impl Default for PruningLimits {
     fn default() -> Self {
-        Self { min_compacted_count: 1 << 15, max_visible_count: 200_000 }
+        Self { min_compacted_count: 1 << 15, max_visible_count: 200_000, serial_buckets_per_site: 2 }
     }
 }
 

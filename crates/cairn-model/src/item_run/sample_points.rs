@@ -15,6 +15,7 @@ struct NearPoints {
     points: Vec<(u32, [f32; 2])>,
 }
 
+#[derive(Clone)]
 pub struct UncoveredPoints<'a> {
     /// By ascending latitude.
     positions: &'a [Position],
@@ -25,6 +26,11 @@ pub struct UncoveredPoints<'a> {
 impl<'a> UncoveredPoints<'a> {
     pub fn new(positions: &'a [Position]) -> Self {
         Self { positions, is_covered: vec![false; positions.len()], by_site: Vec::new() }
+    }
+
+    /// Adds the points that `other` has marked.
+    pub fn merge(&mut self, other: &Self) {
+        self.is_covered.iter_mut().zip(&other.is_covered).for_each(|(own, other)| *own |= other);
     }
 
     /// Returns whether an uncovered point may lie within `reach_m` of the centre of `site`. It must precede the other

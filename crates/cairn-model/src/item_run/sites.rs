@@ -129,6 +129,11 @@ impl<'a> Sites<'a> {
         }
     }
 
+    /// Returns how many sites the query has needed so far.
+    pub fn count_sites(&self) -> usize {
+        self.site_count.load(Ordering::Relaxed) as usize
+    }
+
     pub fn count_cell_numbers(&self) -> usize {
         self.tiles.len() * TILE_CELL_COUNT
     }

@@ -1,5 +1,7 @@
 //! The highest precedence so far in each slot of one kind.
 
+use std::hash::Hash;
+
 use rustc_hash::FxHashMap;
 
 use super::EntryExtent;
@@ -27,6 +29,7 @@ impl Slots {
     }
 }
 
+#[derive(Clone)]
 pub struct SlotMap<'a> {
     sites: &'a Sites<'a>,
     /// Outside the region, only a scan's slot matters, because it decides the scan's membership.
@@ -37,6 +40,13 @@ pub struct SlotMap<'a> {
     open_cells: Vec<&'a NearCell>,
 }
 
+/// Raises each precedence of `own` to that in `other`.
+pub fn merge_maxima<K: Eq + Hash>(own: &mut FxHashMap<K, f64>, other: FxHashMap<K, f64>) {
+    for (key, precedence) in other {
+        own.entry(key).and_modify(|own| *own = own.max(precedence)).or_insert(precedence);
+    }
+}
+
 fn find_min(precedences: impl Iterator<Item = f64>) -> f64 {
     precedences.fold(f64::INFINITY, |min, precedence| if precedence < min { precedence } else { min })
 }
@@ -45,6 +55,12 @@ impl<'a> SlotMap<'a> {
     pub fn new(sites: &'a Sites<'a>, has_outside_slots: bool) -> Self {
         let by_number = vec![f64::NEG_INFINITY; sites.count_cell_numbers()];
         Self { sites, has_outside_slots, by_number, by_outside_cell: FxHashMap::default(), open_cells: Vec::new() }
+    }
+
+    /// Adds the entries of `other`.
+    pub fn merge(&mut self, other: Self) {
+        self.by_number.iter_mut().zip(other.by_number).for_each(|(own, other)| *own = own.max(other));
+        merge_maxima(&mut self.by_outside_cell, other.by_outside_cell);
     }
 
     fn get_slot_bits(&self, site: &Site, cell_bits: u64) -> u64 {

@@ -40,7 +40,7 @@ pub struct RunSurvey<'a> {
     pub(super) links: Vec<Link>,
 }
 
-impl<'a, R: RunReader> BucketReader<'a, R> {
+impl<'a, R: RunReader + ?Sized> BucketReader<'a, R> {
     pub fn survey_run(&mut self, run_index: u32) -> Result<RunSurvey<'a>, R::Error> {
         let RunQuery { fleet, query, now, headers, .. } = self.run_query;
         let (header, mut first_bucket, mut first_index) = (&headers[run_index as usize], 0, 0);
@@ -105,9 +105,7 @@ impl<'a, R: RunReader> BucketReader<'a, R> {
         let (since, Bucket { has_corrections, has_predecessors, .. }) = (self.run_query.query.since, near.bucket);
         let is_cut = Some(near.bucket.oldest_at) < since;
         if is_cut {
-            let times = self.iter_records::<EntryGrade>(near.run_index, near.get_indexes())?.map(|it| it.captured_at);
-            let last = (1..).zip(times).take_while(|(_, captured_at)| Some(*captured_at) >= since).last();
-            (near.bucket.entry_count, near.bucket.oldest_at) = last.unwrap_or_default();
+            *near = self.load_recent_grades(near, |captured_at| Some(captured_at) >= since, &mut Vec::new())?;
         }
         let amount = &mut survey.amounts[usize::from(has_corrections)];
         if !is_cut && near.site.ground.is_none() && !has_corrections && !has_predecessors {

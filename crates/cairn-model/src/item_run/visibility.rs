@@ -7,11 +7,13 @@ use rustc_hash::FxHashMap;
 
 use super::EntryExtent;
 use super::buckets::NearBucket;
-use super::depth_map::DepthMap;
 use super::sites::Site;
+use super::slot_map::merge_maxima;
+use crate::executor::SerialExecutor;
 use crate::footprint::{Footprint, Outline};
 use crate::grid::Resolution;
 use crate::shape::cover::{StackedFootprint, mark_visible};
+use crate::shape::depth_map::DepthMap;
 use crate::shape::{Figures, Shape};
 
 /// A result of [`DepthMap::find_min_depth`] for a site. It stays a lower bound, because depths only grow.
@@ -30,6 +32,7 @@ pub struct ScanFootprint {
     pub hash: u64,
 }
 
+#[derive(Clone)]
 pub struct Visibility<'a> {
     ground: &'a Shape,
     /// Their precedences count from `base_precedence`, so that they fit single precision.
@@ -53,6 +56,18 @@ impl<'a> Visibility<'a> {
             self.depth_maps.len() - 1
         });
         &mut self.depth_maps[index].1
+    }
+
+    /// Creates the depth map of `site`, so that the clones of this value have the same squares.
+    pub fn prepare_site(&mut self, site: &Site) {
+        self.get_depth_map(site);
+    }
+
+    /// Adds the scans of `other`, which is a clone from after [`Self::prepare_site`] for each of its sites.
+    pub fn merge(&mut self, other: Self) {
+        assert_eq!(self.depth_maps.len(), other.depth_maps.len(), "a depth map was created after the clone");
+        self.depth_maps.iter_mut().zip(other.depth_maps).for_each(|((_, own), (_, other))| own.merge(other));
+        merge_maxima(&mut self.by_footprint, other.by_footprint);
     }
 
     /// Says that the next precedences may be any. It changes only the speed.
@@ -121,7 +136,7 @@ impl<'a> Visibility<'a> {
             StackedFootprint { figure_index: figures.add_footprint(footprint), is_visible }
         };
         let mut footprints = Vec::from_iter(scans.map(stack_footprint));
-        mark_visible(&figures, &mut footprints);
+        mark_visible(&figures, &mut footprints, &SerialExecutor::UNDIVIDED);
         footprints.into_iter().map(|footprint| footprint.is_visible).collect()
     }
 }

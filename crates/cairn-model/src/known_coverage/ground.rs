@@ -3,16 +3,23 @@
 use std::collections::BTreeMap;
 
 use super::{Capture, KindAmounts};
-use crate::footprint::Footprint;
+use crate::footprint::{Footprint, Outline};
+use crate::grid::Position;
 use crate::shape::cover::GroundSample;
 use crate::shape::{Figures, Shape};
 use crate::value::KindId;
 
+/// It becomes a figure only if a scan of its kind is missing.
+struct OwnedFootprint {
+    position: Position,
+    radius_m: f64,
+    outline: Option<Box<Outline>>,
+}
+
 #[derive(Default)]
 struct KindFootprints {
-    /// Indexes of [`ScanGround::figures`].
-    on_board: Vec<u32>,
-    missing: Vec<u32>,
+    on_board: Vec<OwnedFootprint>,
+    missing: Vec<OwnedFootprint>,
     /// The sums over `missing`.
     missing_value: f64,
     missing_bytes: u64,
@@ -30,22 +37,23 @@ pub(super) struct GroundGap {
 /// The queried ground, with the footprints of the known scans.
 pub(super) struct ScanGround<'a> {
     pub shape: &'a Shape,
-    figures: Figures,
     kinds: BTreeMap<KindId, KindFootprints>,
 }
 
 impl<'a> ScanGround<'a> {
     pub fn new(shape: &'a Shape) -> Self {
-        Self { shape, figures: Figures::new(shape), kinds: BTreeMap::new() }
+        Self { shape, kinds: BTreeMap::new() }
     }
 
     /// `value` is that of `capture` in one cell.
     pub fn add_scan(&mut self, capture: &Capture, footprint: Footprint, value: f32, is_on_board: bool) {
-        let (index, scans) = (self.figures.add_footprint(footprint), self.kinds.entry(capture.kind).or_default());
+        let Footprint { position, radius_m, outline } = footprint;
+        let footprint = OwnedFootprint { position, radius_m, outline: outline.cloned().map(Box::new) };
+        let scans = self.kinds.entry(capture.kind).or_default();
         if is_on_board {
-            return scans.on_board.push(index);
+            return scans.on_board.push(footprint);
         }
-        scans.missing.push(index);
+        scans.missing.push(footprint);
         scans.missing_value += f64::from(value);
         scans.missing_bytes += u64::from(capture.size_bytes);
         scans.missing_cell_count += capture.cells.len();
@@ -55,9 +63,14 @@ impl<'a> ScanGround<'a> {
     pub fn list_gaps(&self, amounts: &[KindAmounts], cell_count: usize) -> Vec<GroundGap> {
         let (mut sample, mut gaps) = (None, Vec::new());
         for (&kind, scans) in self.kinds.iter().filter(|(_, scans)| !scans.missing.is_empty()) {
-            let sample = sample.get_or_insert_with(|| GroundSample::new(self.shape, &self.figures));
-            let on_board_share = sample.measure_share(&self.figures, &scans.on_board);
-            let known_share = sample.measure_share(&self.figures, &[&scans.on_board[..], &scans.missing].concat());
+            let mut figures = Figures::with_capacity(self.shape, scans.on_board.len() + scans.missing.len());
+            let sample = sample.get_or_insert_with(|| GroundSample::new(self.shape, &figures));
+            let add_figure = |&OwnedFootprint { position, radius_m, ref outline }| {
+                figures.add_footprint(Footprint { position, radius_m, outline: outline.as_deref() })
+            };
+            let indexes = Vec::from_iter(scans.on_board.iter().chain(&scans.missing).map(add_figure));
+            let on_board_share = sample.measure_share(&figures, &indexes[..scans.on_board.len()]);
+            let known_share = sample.measure_share(&figures, &indexes);
             let KindAmounts { known, on_board, .. } = amounts[usize::from(kind.0)];
             let gap_cells =
                 (known_share - on_board_share) * cell_count as f64 - (known.cell_count - on_board.cell_count) as f64;

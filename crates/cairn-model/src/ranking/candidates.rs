@@ -6,20 +6,23 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
 
 use super::corrections::{Correction, CorrectionGraph, CorrectionStatus};
 use super::repeats::{Extent, find_repeats};
 use super::slots::SlotWord;
 use super::steps::Contender;
-use super::{KindCoverage, Omissions, Query, Selection};
+use super::{KindCoverage, Omissions, PREFETCHED_COUNT, Query, Selection};
 use crate::Timestamp;
 use crate::clock::is_in_future;
+use crate::executor::{Executor, SerialExecutor};
 use crate::fleet::{Fleet, NodeId};
 use crate::footprint::Footprint;
 use crate::grid::{Cell, CellMask, Position, Region, Tile};
 use crate::item::Item;
 use crate::query_area::{QueryArea, RESERVED_ITEM_COUNT};
 use crate::shape::cover::{GroundSample, StackedFootprint, mark_visible};
+use crate::shape::disc_filter::DiscFilter;
 use crate::shape::{Figures, Shape};
 use crate::value::{GainRule, Kind, KindId, ValueModel};
 
@@ -199,13 +202,16 @@ pub struct Candidates<'a> {
 impl<'a> Candidates<'a> {
     pub fn for_area(area: &'a QueryArea, fleet: &'a Fleet, query: &'a Query, now: Timestamp) -> Self {
         let ground = Ground { shape: area.shape(), figures: Figures::new(area.shape()) };
-        Self {
-            ground: Some(ground),
-            extents: Vec::with_capacity(RESERVED_ITEM_COUNT),
-            entries: Vec::with_capacity(RESERVED_ITEM_COUNT),
-            words: Vec::with_capacity(RESERVED_ITEM_COUNT),
-            ..Self::for_region(area.region(), fleet, query, now)
-        }
+        Self { ground: Some(ground), ..Self::for_region(area.region(), fleet, query, now) }
+    }
+
+    /// Reserves memory for [`RESERVED_ITEM_COUNT`] items, unless it has one.
+    pub fn reserve_items(&mut self) {
+        let count = if self.extents.is_empty() { RESERVED_ITEM_COUNT } else { 0 };
+        self.extents.reserve(count);
+        self.entries.reserve(count);
+        self.words.reserve(count);
+        self.ground.iter_mut().for_each(|ground| ground.figures.reserve_discs(count));
     }
 
     /// Cells alone then decide which items are redundant, and every `covered_share` is 0.
@@ -413,13 +419,13 @@ impl<'a> Candidates<'a> {
     }
 
     /// It depends only on the calls of [`Self::add_item`].
-    pub fn find_repeats(&self) -> Repeats {
-        Repeats(find_repeats(&self.entries, &self.extents, |_| true))
+    pub fn find_repeats(&self, executor: &impl Executor) -> Repeats {
+        Repeats(find_repeats(&self.entries, &self.extents, |_| true, executor))
     }
 
     /// As [`find_repeats`]. The values of the pending items never include the result.
     pub(super) fn find_pending_repeats(&self, is_selected: impl Fn(&Candidate) -> bool) -> Vec<(usize, f64)> {
-        find_repeats(&self.pending, &self.extents, is_selected)
+        find_repeats(&self.pending, &self.extents, is_selected, &SerialExecutor::UNDIVIDED)
     }
 
     /// Sets each candidate's `membership` and final value. `maxima` and `repeats` precede the corrections, so each is found
@@ -432,11 +438,11 @@ impl<'a> Candidates<'a> {
         if !corrections.is_empty() {
             self.apply_corrections(corrections);
             if self.entries.iter().any(|entry| entry.is_corrected_scan) {
-                maxima = self.find_maxima();
+                maxima = self.find_maxima(&SerialExecutor::UNDIVIDED);
             }
             let is_changed = |entry: &Candidate| entry.is_corrected_scan || entry.membership == Membership::Superseded;
             if self.entries.iter().any(|entry| entry.gain_rule == GainRule::DISTINCT && is_changed(entry)) {
-                repeats = self.find_repeats();
+                repeats = self.find_repeats(&SerialExecutor::UNDIVIDED);
             }
         }
         maxima.0.into_iter().for_each(|index| self.entries[index].membership = Membership::Required);
@@ -450,7 +456,7 @@ impl<'a> Candidates<'a> {
 
     /// Finds the items of kinds that are not distinct which are the most valuable in a slot or on some ground. An
     /// unconfirmed item competes only for its own membership. It depends only on the calls of [`Self::add_item`].
-    pub fn find_maxima(&self) -> Maxima {
+    pub fn find_maxima(&self, executor: &impl Executor) -> Maxima {
         let can_be_maximum = |entry: &Candidate| {
             entry.kind.is_some()
                 && !entry.is_in_future
@@ -463,40 +469,61 @@ impl<'a> Candidates<'a> {
                 if entry.is_unconfirmed { unconfirmed.entry(entry.source).or_default() } else { &mut confirmed };
             indexes.push(index);
         }
-        let mut maxima = self.select_maxima(&confirmed);
+        let mut maxima = self.select_maxima(&confirmed, executor);
         let confirmed_count = maxima.len();
         for mut indexes in unconfirmed.into_values() {
             indexes.extend(&maxima[..confirmed_count]);
-            maxima.extend(self.select_maxima(&indexes).into_iter().filter(|index| self.entries[*index].is_unconfirmed));
+            maxima.extend(
+                self.select_maxima(&indexes, executor).into_iter().filter(|index| self.entries[*index].is_unconfirmed),
+            );
         }
         Maxima(maxima)
     }
 
     /// Visits the entries `indexes` of each kind, from the most valuable. Returns those that cover a new slot or new ground.
-    fn select_maxima(&self, indexes: &[usize]) -> Vec<usize> {
+    fn select_maxima(&self, indexes: &[usize], executor: &impl Executor) -> Vec<usize> {
         let build_key = |&index: &usize| (self.entries[index].kind, self.entries[index].precedence, index);
         let mut order: Vec<_> = indexes.iter().map(build_key).collect();
         order.sort_unstable_by(|left, right| {
             let compare_entries = || self.entries[right.2].compare_precedence(&self.entries[left.2]);
             left.0.cmp(&right.0).then(right.1.total_cmp(&left.1)).then_with(compare_entries)
         });
-        let mut covered_bits = vec![0; self.count_words()];
-        let stack_footprint = |(_, _, index): &(_, f64, usize)| {
-            let entry = &self.entries[*index];
-            let is_slot_maximum = cover_slots(&mut covered_bits, self.get_words(entry)) > 0;
-            let is_visible = is_slot_maximum || entry.membership == Membership::Required;
-            StackedFootprint { figure_index: entry.figure_index, is_visible }
-        };
-        let mut footprints: Vec<_> = order.iter().map(stack_footprint).collect();
-        if let Some(ground) = &self.ground {
-            let mut remaining = &mut footprints[..];
-            for members in order.chunk_by(|left, right| left.0 == right.0) {
-                let of_kind = remaining.split_off_mut(..members.len()).expect("each entry of order has a footprint");
-                mark_visible(&ground.figures, of_kind);
+        let (mut covered_bits, mut maxima) = (vec![0; self.count_words()], Vec::new());
+        for members in order.chunk_by(|left, right| left.0 == right.0) {
+            let (mut disc_filter, mut indexes, mut footprints) =
+                (self.create_disc_filter(members.len()), Vec::new(), Vec::new());
+            for chunk in members.chunks(PREFETCHED_COUNT) {
+                let entries = chunk.iter().map(|(.., index)| &self.entries[*index]);
+                self.prefetch_candidates(entries.clone());
+                // Their cache misses overlap too.
+                let discs: SmallVec<[_; PREFETCHED_COUNT]> =
+                    entries.map(|entry| disc_filter.as_ref().and_then(|_| self.find_disc(entry))).collect();
+                for (&(.., index), disc) in chunk.iter().zip(discs) {
+                    let entry = &self.entries[index];
+                    let is_slot_maximum = cover_slots(&mut covered_bits, self.get_words(entry)) > 0;
+                    let is_visible = is_slot_maximum || entry.membership == Membership::Required;
+                    if disc_filter.as_mut().zip(disc).is_none_or(|(filter, disc)| filter.add_disc(disc)) || is_visible {
+                        indexes.push(index);
+                        footprints.push(StackedFootprint { figure_index: entry.figure_index, is_visible });
+                    }
+                }
             }
+            self.ground.iter().for_each(|ground| mark_visible(&ground.figures, &mut footprints, executor));
+            maxima.extend(indexes.into_iter().zip(footprints).filter(|(_, it)| it.is_visible).map(|(index, _)| index));
         }
-        let visible = order.into_iter().zip(footprints).filter(|(_, footprint)| footprint.is_visible);
-        visible.map(|((_, _, index), _)| index).collect()
+        maxima
+    }
+
+    /// Returns `None` unless `entry_count` footprints are dense on the ground.
+    fn create_disc_filter(&self, entry_count: usize) -> Option<DiscFilter<'a>> {
+        let (ground, resolution) = (self.ground.as_ref()?.shape, self.fleet.model.resolution);
+        DiscFilter::for_dense_stack(ground, resolution, entry_count, self.region.count_cells())
+    }
+
+    /// Returns the centre and the radius of the footprint of `entry`, if that is a disc.
+    fn find_disc(&self, entry: &Candidate) -> Option<(Position, f64)> {
+        let is_disc = self.ground.as_ref()?.figures.is_disc(entry.figure_index);
+        is_disc.then(|| self.extents[entry.index as usize].get_disc())
     }
 
     /// Call it after [`Self::assign_memberships`].
@@ -515,14 +542,15 @@ impl<'a> Candidates<'a> {
         self.covered_points.iter().for_each(|(kind, index)| figures_by_kind[usize::from(kind.0)].push(*index));
         let lists_all = self.query.selection == Selection::All;
         let mut covered_bits = vec![0; self.count_words()];
-        for entry in self.entries.iter().filter(|entry| lists_all || entry.membership == Membership::Required) {
-            let Some(kind) = entry.kind else { continue };
-            let coverage = &mut by_kind[usize::from(kind.0)];
-            coverage.item_count += 1;
-            if entry.is_corrected_scan || entry.is_unconfirmed {
-                continue;
+        let listed = self.entries.iter().filter(|entry| lists_all || entry.membership == Membership::Required);
+        let listed = listed.filter_map(|entry| Some((entry, usize::from(entry.kind?.0))));
+        listed.clone().for_each(|(_, kind_index)| by_kind[kind_index].item_count += 1);
+        let mut disc_filters = Vec::from_iter(by_kind.iter().map(|it| self.create_disc_filter(it.item_count)));
+        for (entry, kind_index) in listed.filter(|(entry, _)| !entry.is_corrected_scan && !entry.is_unconfirmed) {
+            let (coverage, disc_filter) = (&mut by_kind[kind_index], disc_filters[kind_index].as_mut());
+            if disc_filter.is_none_or(|filter| self.find_disc(entry).is_none_or(|disc| filter.add_disc(disc))) {
+                figures_by_kind[kind_index].push(entry.figure_index);
             }
-            figures_by_kind[usize::from(kind.0)].push(entry.figure_index);
             if entry.covers_region {
                 coverage.covered_cell_count += cover_slots(&mut covered_bits, self.get_words(entry));
             }

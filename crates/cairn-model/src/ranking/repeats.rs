@@ -7,6 +7,7 @@ use geo::{Area, BoundingRect, Coord, Euclidean, Length, LineString, Polygon};
 
 use super::candidates::{Candidate, Membership};
 use crate::Timestamp;
+use crate::executor::Executor;
 use crate::footprint::{Footprint, Outline};
 use crate::grid::Position;
 use crate::shape::METRES_PER_DEGREE;
@@ -17,6 +18,8 @@ const MIN_TOLERANCE_M: f64 = 5.0;
 const METRES_PER_UNIT: f32 = (METRES_PER_DEGREE / 1e7) as f32;
 /// The smallest buckets are `2^14` units of latitude high, which is 182 m.
 const MIN_BUCKET_SHIFT: u32 = 14;
+/// The search for repeats has at most one task for this many candidates.
+const MIN_TASK_CANDIDATE_COUNT: usize = 4096;
 
 /// The bounding box of a footprint.
 #[derive(Clone, Copy, Default)]
@@ -53,6 +56,11 @@ impl Extent {
             2.0 * polygon.unsigned_area() / Euclidean.length(polygon.exterior())
         };
         build_extent(Position::from_coord(bounds.center()), to_metres(bounds.max()).into(), half_width_m)
+    }
+
+    /// Returns the centre and the radius of the footprint, which is a disc.
+    pub fn get_disc(&self) -> (Position, f64) {
+        (self.centre, self.half_size_m[1].into())
     }
 
     /// Only extents of one bucket are compared. Buckets are over eight tolerances wide, so they split few groups.
@@ -114,28 +122,51 @@ pub fn find_repeats(
     candidates: &[Candidate],
     extents: &[Extent],
     is_selected: impl Fn(&Candidate) -> bool,
+    executor: &impl Executor,
 ) -> Vec<(usize, f64)> {
+    let task_count = executor.count_tasks(candidates.len(), MIN_TASK_CANDIDATE_COUNT);
+    let mut tasks = Vec::from_iter((0..task_count).map(|_| Vec::with_capacity(candidates.len() / task_count)));
+    let reports = (candidates.iter().zip(0_u32..))
+        .filter(|(entry, _)| entry.gain_rule == GainRule::DISTINCT && entry.membership != Membership::Superseded)
+        .filter(|(entry, _)| !entry.is_unconfirmed && is_selected(entry));
+    for (entry, index) in reports {
+        let bucket = extents[entry.index as usize].get_bucket_key(entry.kind, entry.is_in_future);
+        tasks[(bucket as u32 % task_count as u32) as usize].push(Report {
+            bucket,
+            cell_value: entry.cell_value,
+            index,
+        });
+    }
+    executor.map_tasks(tasks, |reports| group_reports(candidates, extents, reports)).concat()
+}
+
+/// A candidate that can repeat another. It has what sorting needs, because reading candidates would miss the cache.
+struct Report {
+    bucket: u64,
+    cell_value: f64,
+    index: u32,
+}
+
+/// As [`find_repeats`]. `keys` has whole buckets.
+fn group_reports(candidates: &[Candidate], extents: &[Extent], mut keys: Vec<Report>) -> Vec<(usize, f64)> {
     let get_extent = |candidate: &Candidate| &extents[candidate.index as usize];
-    let mut keys = Vec::with_capacity(candidates.len());
-    keys.extend(
-        (candidates.iter().zip(0_u32..))
-            .filter(|(entry, _)| entry.gain_rule == GainRule::DISTINCT && entry.membership != Membership::Superseded)
-            .filter(|(entry, _)| !entry.is_unconfirmed && is_selected(entry))
-            .map(|(entry, index)| (get_extent(entry).get_bucket_key(entry.kind, entry.is_in_future), index)),
-    );
-    keys.sort_unstable_by_key(|(bucket, _)| *bucket);
+    keys.sort_unstable_by_key(|report| report.bucket);
     // Of one bucket: the extent of the most valuable report of each ground, and each report with the index of its ground.
     let mut grounds: Vec<Extent> = Vec::new();
     let mut reports: Vec<(usize, usize)> = Vec::new();
-    let mut repeats = Vec::new();
-    for bucket in keys.chunk_by_mut(|left, right| left.0 == right.0).filter(|bucket| bucket.len() > 1) {
+    let (mut members, mut repeats) = (Vec::new(), Vec::new());
+    for bucket in keys.chunk_by_mut(|left, right| left.bucket == right.bucket).filter(|bucket| bucket.len() > 1) {
         bucket.sort_unstable_by(|left, right| {
-            candidates[right.1 as usize].compare_per_cell(&candidates[left.1 as usize])
+            let compare_entries =
+                || candidates[right.index as usize].compare_per_cell(&candidates[left.index as usize]);
+            right.cell_value.total_cmp(&left.cell_value).then_with(compare_entries)
         });
         grounds.clear();
         reports.clear();
-        for index in bucket.iter().map(|(_, index)| *index as usize) {
-            let extent = get_extent(&candidates[index]);
+        // The cache misses of this loop overlap.
+        members.clear();
+        members.extend(bucket.iter().map(|it| (it.index as usize, *get_extent(&candidates[it.index as usize]))));
+        for &(index, ref extent) in &members {
             let ground_index = grounds.iter().position(|ground| ground.is_same_ground(extent));
             reports.push((ground_index.unwrap_or(grounds.len()), index));
             grounds.extend(ground_index.is_none().then_some(extent));

@@ -8,6 +8,7 @@ use super::Shape;
 use super::distance::METRES_PER_DEGREE;
 use super::figures::Figures;
 use super::quadtree::{Descent, FigureBits, Quadtree, Settings, Square};
+use crate::executor::Executor;
 use crate::grid::Position;
 
 /// Footprints and ground are widened by more than half the diagonal of a leaf, so that even a point contains the centre
@@ -29,6 +30,10 @@ const LEAF_POINT_COUNT: usize = LEAF_ROW_COUNT * LEAF_ROW_COUNT;
 const MAX_BOUNDARY_SQUARE_COUNT: f64 = 32_768.0;
 /// A route with a narrower buffer is measured with this one, because a bare line has no area.
 const MIN_BUFFER_M: f64 = 0.5;
+/// A task of [`mark_visible`] decides at least this many footprints.
+const MIN_TASK_FOOTPRINT_COUNT: usize = 64;
+/// Each task has a copy of all footprints, so more than this many are not divided.
+const MAX_DIVIDED_FOOTPRINT_COUNT: usize = 1 << 15;
 
 /// A footprint for [`mark_visible`].
 pub struct StackedFootprint {
@@ -45,21 +50,38 @@ struct Budget {
 
 /// Sets `is_visible` for each of `footprints` that covers some of the ground that no earlier one covers. The result for
 /// one footprint depends only on those that overlap it, and one that is already visible costs least.
-pub fn mark_visible(figures: &Figures, footprints: &mut [StackedFootprint]) {
-    if footprints.iter().all(|footprint| footprint.is_visible) {
+pub fn mark_visible(figures: &Figures, footprints: &mut [StackedFootprint], executor: &impl Executor) {
+    let mut undecided = Vec::from_iter(footprints.iter().filter(|it| !it.is_visible).map(|it| it.figure_index));
+    if undecided.is_empty() {
         return;
-    }
-    let mut budgets = vec![Budget::default(); figures.len()];
-    for footprint in footprints.iter().filter(|footprint| !footprint.is_visible) {
-        let min_leaf_count = figures.compute_size_m(footprint.figure_index) * MIN_SQUARE_SHARE / VISIBILITY.leaf_size_m;
-        let min_level = (min_leaf_count as u32).max(1).ilog2() as u8;
-        budgets[footprint.figure_index as usize] = Budget { square_count: MAX_SQUARE_COUNT, min_level };
     }
     // Subdivision would follow the whole common boundary of two identical footprints.
     let mut identities = FxHashSet::with_capacity_and_hasher(footprints.len(), Default::default());
     let indexes = footprints.iter().map(|footprint| footprint.figure_index);
-    let unique = indexes.filter(|index| identities.insert(figures.get_identity(*index)));
-    Quadtree::visit_squares(figures, unique, VISIBILITY, |tree, square| {
+    let unique = Vec::from_iter(indexes.filter(|index| identities.insert(figures.get_identity(*index))));
+    drop(identities);
+    let divided_count = if footprints.len() > MAX_DIVIDED_FOOTPRINT_COUNT { 0 } else { undecided.len() };
+    let task_count = executor.count_tasks(divided_count, MIN_TASK_FOOTPRINT_COUNT);
+    if task_count > 1 {
+        // The tasks then share few squares.
+        figures.sort_by_position(&mut undecided);
+    }
+    let tasks = undecided.chunks(undecided.len().div_ceil(task_count)).collect();
+    let mut is_hidden = vec![false; figures.len()];
+    let hidden = executor.map_tasks(tasks, |tested| list_hidden(figures, &unique, tested));
+    hidden.into_iter().flatten().for_each(|index| is_hidden[index as usize] = true);
+    footprints.iter_mut().for_each(|footprint| footprint.is_visible = !is_hidden[footprint.figure_index as usize]);
+}
+
+/// Returns those of the figures `tested` that add no ground to the ones before them in `stack`, or are not in it.
+fn list_hidden(figures: &Figures, stack: &[u32], tested: &[u32]) -> Vec<u32> {
+    let mut budgets = vec![Budget::default(); figures.len()];
+    for index in tested {
+        let min_leaf_count = figures.compute_size_m(*index) * MIN_SQUARE_SHARE / VISIBILITY.leaf_size_m;
+        let min_level = (min_leaf_count as u32).max(1).ilog2() as u8;
+        budgets[*index as usize] = Budget { square_count: MAX_SQUARE_COUNT, min_level };
+    }
+    Quadtree::visit_squares(figures, stack.iter().copied(), VISIBILITY, |tree, square| {
         if tree.iter_footprints(square).all(|index| budgets[index as usize].square_count == 0) {
             return Descent::None;
         }
@@ -80,9 +102,7 @@ pub fn mark_visible(figures: &Figures, footprints: &mut [StackedFootprint]) {
         }
         if undecided.iter().all(|word| *word == 0) { Descent::None } else { Descent::Around(undecided) }
     });
-    for footprint in footprints {
-        footprint.is_visible = budgets[footprint.figure_index as usize].square_count == 0;
-    }
+    tested.iter().copied().filter(|index| budgets[*index as usize].square_count > 0).collect()
 }
 
 /// The points at which shares of one ground are measured. Equal grounds have equal points.

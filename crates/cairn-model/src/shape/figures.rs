@@ -7,7 +7,6 @@ use geo::{Coord, Line};
 use super::{METRES_PER_DEGREE, Shape, shift_longitude};
 use crate::footprint::Footprint;
 use crate::grid::Position;
-use crate::query_area::RESERVED_ITEM_COUNT;
 
 /// Coordinates are in 1e-7 degrees, as in headers, and distances in 1e-7 degrees of latitude.
 const UNITS_PER_DEGREE: f64 = 1e7;
@@ -43,20 +42,21 @@ pub struct Figures {
 
 impl Figures {
     pub fn new(ground: &Shape) -> Self {
-        Self::with_capacity(ground, RESERVED_ITEM_COUNT)
+        Self::with_capacity(ground, 0)
     }
 
     /// Reserves memory for `disc_count` discs.
     pub fn with_capacity(ground: &Shape, disc_count: usize) -> Self {
         let origin_longitude = ground.parts.first().map_or(0.0, |part| part.bounds.center().x);
-        let mut figures = Self {
-            origin_longitude,
-            ground_count: 0,
-            figures: Vec::with_capacity(disc_count + 2),
-            vertices: Vec::with_capacity(disc_count + 2),
-        };
+        let mut figures = Self { origin_longitude, ground_count: 0, figures: Vec::new(), vertices: Vec::new() };
         figures.add_shape(ground);
+        figures.reserve_discs(disc_count);
         Self { ground_count: figures.figures.len() as u32, ..figures }
+    }
+
+    pub fn reserve_discs(&mut self, count: usize) {
+        self.figures.reserve(count);
+        self.vertices.reserve(count);
     }
 
     /// Returns the index of the footprint's figure.
@@ -124,6 +124,19 @@ impl Figures {
     pub(super) fn get_identity(&self, index: u32) -> impl Eq + std::hash::Hash + '_ {
         let Figure { vertex_range, reach, is_filled, .. } = &self.figures[index as usize];
         (&self.vertices[vertex_range.start as usize..vertex_range.end as usize], reach.to_bits(), *is_filled)
+    }
+
+    /// Returns whether the figure `index` is a disc.
+    pub fn is_disc(&self, index: u32) -> bool {
+        self.figures[index as usize].vertex_range.len() == 1
+    }
+
+    /// Sorts `indexes` along the longer side of the ground's bounding box.
+    pub(super) fn sort_by_position(&self, indexes: &mut [u32]) {
+        let [min, max] = self.compute_ground_bounds(0.0);
+        let axis = usize::from(max.y - min.y > (max.x - min.x) * compute_x_scale(min.y));
+        indexes
+            .sort_by_cached_key(|index| self.vertices[self.figures[*index as usize].vertex_range.start as usize][axis]);
     }
 
     /// Returns the shorter side of the figure's bounding box.

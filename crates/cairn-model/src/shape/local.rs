@@ -147,15 +147,21 @@ impl LocalShape {
     /// Returns whether the disc around `point` intersects the shape.
     #[inline]
     pub fn test_disc(&self, point: Coord, radius_m: f64) -> Contact {
+        match self.classify_disc(point, radius_m) {
+            (true, _) => Contact::Intersecting,
+            (false, true) => Contact::Undecided,
+            (false, false) => Contact::Disjoint,
+        }
+    }
+
+    /// As [`Self::test_disc`], without a branch on the result: whether it certainly intersects, and whether it is undecided.
+    #[inline]
+    pub fn classify_disc(&self, point: Coord, radius_m: f64) -> (bool, bool) {
         let (squared_distance, limit_m) = (self.compute_squared_edge_distance(point), radius_m + self.reach_m);
         let certain_m = limit_m - self.tolerance_m;
-        if (certain_m > 0.0 && squared_distance < certain_m * certain_m) || self.encloses_point(point) {
-            Contact::Intersecting
-        } else if squared_distance > (limit_m + self.tolerance_m).powi(2) && !self.is_centre_on_boundary {
-            Contact::Disjoint
-        } else {
-            Contact::Undecided
-        }
+        let is_certain = ((certain_m > 0.0) & (squared_distance < certain_m * certain_m)) | self.encloses_point(point);
+        let is_far = (squared_distance > (limit_m + self.tolerance_m).powi(2)) & !self.is_centre_on_boundary;
+        (is_certain, !(is_certain | is_far))
     }
 
     /// Returns true only if the whole disc around `point` lies in the shape.

@@ -326,7 +326,10 @@ impl<'a> Quadtree<'a> {
 
     fn test_points<const N: usize>(&self, layer: Layer, square: &Square, points: &[Coord; N]) -> [bool; N] {
         let mut results = [layer.is_covered; N];
-        for clip in self.clips[layer.start..layer.end].iter().take_while(|_| !layer.is_covered) {
+        for clip in &self.clips[layer.start..layer.end] {
+            if results == [true; N] {
+                break;
+            }
             let pairs = results.iter_mut().zip(points);
             match clip.disc {
                 Some(disc) => pairs.for_each(|(result, point)| {

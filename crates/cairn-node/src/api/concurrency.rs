@@ -110,6 +110,11 @@ impl WorkMeter {
         if self.add_work(MAX_CHEAP_ROW_COUNT + 1) { Ok(()) } else { Err(StoreError::ScanStopped.into()) }
     }
 
+    #[cfg(test)]
+    pub fn get_row_count(&self) -> usize {
+        self.row_count.load(Ordering::Relaxed)
+    }
+
     pub fn is_stopped(&self) -> bool {
         matches!(*self.lane.lock(), Lane::Stopped)
     }

@@ -46,7 +46,7 @@ pub fn list_matching_summaries(
     store: &Store,
     area: &QueryArea,
     filter: ScanFilter,
-    is_accepted: impl Fn(&Summary) -> bool,
+    mut is_accepted: impl FnMut(&Summary) -> bool,
 ) -> Result<Vec<Summary>, StoreError> {
     let (mut summaries, mut is_match) = (Vec::new(), build_summary_filter(area, filter));
     store.visit_summaries(area.search_region(), |summary| {
@@ -63,21 +63,36 @@ pub fn list_predecessors(corrections: &[StoredCorrection], now: Timestamp) -> im
     effective.map(|correction| correction.predecessor_prefix)
 }
 
-/// Adds the summaries to `known`, which has the items of a scan with `filter`. `corrections` are those of the items.
+/// Adds the summaries to `known`, which has the items of a scan with `filter`. `corrections` are those of the items,
+/// and `unheld_summaries` is [`AreaScan::unheld_summaries`].
 pub fn complete_known(
     known: &mut KnownCoverage,
     store: &Store,
     area: &QueryArea,
     filter: ScanFilter,
-    corrections: Vec<StoredCorrection>,
+    (corrections, unheld_summaries): (Vec<StoredCorrection>, Option<Vec<Summary>>),
     now: Timestamp,
 ) -> Result<(), StoreError> {
     if known.supersede_ids(list_predecessors(&corrections, now)) {
         add_known_items(known, store, area, filter)?;
     }
-    let summaries =
-        list_matching_summaries(store, area, filter, |summary| known.accepts_summary(summary, filter.captured_since))?;
+    let summaries = match unheld_summaries {
+        Some(summaries) => select_summaries(known, summaries, area, filter),
+        None => list_matching_summaries(store, area, filter, |it| known.accepts_summary(it, filter.captured_since))?,
+    };
     add_summaries(known, store, &summaries, filter, now)
+}
+
+/// Returns those of `summaries` that match `area` and `filter`, and that `known` accepts.
+pub fn select_summaries(
+    known: &mut KnownCoverage,
+    mut summaries: Vec<Summary>,
+    area: &QueryArea,
+    filter: ScanFilter,
+) -> Vec<Summary> {
+    let mut is_match = build_summary_filter(area, filter);
+    summaries.retain(|summary| known.accepts_summary(summary, filter.captured_since) && is_match(summary));
+    summaries
 }
 
 /// `summaries` match the area, and `known` [accepts](KnownCoverage::accepts_summary) them.

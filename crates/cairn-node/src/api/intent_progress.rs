@@ -88,7 +88,7 @@ fn estimate_gains(node: &NodeHandle, intent: &cairn_client::Intent, outlook: &Ou
         .with_ground(area.shape())
         .with_missing();
     let scan = add_known_items(&mut known, node.store(), &area, filter)?;
-    complete_known(&mut known, node.store(), &area, filter, scan.corrections, node.now())?;
+    complete_known(&mut known, node.store(), &area, filter, (scan.corrections, None), node.now())?;
     let has_claims = AreaMarks::new(&scan.completeness, area.search_region(), fleet).covers_query(&query);
     Ok(estimate_recall(&known.compute_amounts(), has_claims)
         .map(|recall| Estimate { recall, pass_gains: outlook.compute_gains(&fleet.model, known) }))

@@ -8,6 +8,7 @@ use std::mem;
 use std::sync::Arc;
 
 use axum::http::StatusCode;
+use cairn_client::Include;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::{Fleet, NodeId};
@@ -21,6 +22,7 @@ use cairn_store::{AreaScan, HeaderKey, Holding, ScanFilter, ScannedItem, Store, 
 
 pub use self::run_threads::RunThreads;
 use super::concurrency::{MAX_CHEAP_ROW_COUNT, WorkMeter};
+use super::missing::{IncludedMembers, KnownRequest};
 use super::problem::{ApiError, ApiResult};
 use super::query_threads::drop_on_helper;
 use crate::NodeHandle;
@@ -54,6 +56,8 @@ struct RankingInput<'a> {
     fleet: &'a Fleet,
     area: &'a QueryArea,
     query: &'a Query,
+    /// Empty, unless the ranking must be pruned and find these members too.
+    include: &'a [Include],
     now: Timestamp,
     upload_gap: UploadGap,
     filter: ScanFilter<'a>,
@@ -66,6 +70,11 @@ impl<'a> RankingInput<'a> {
         KnownCoverage::new(self.area.region(), self.fleet, self.node, self.now, self.upload_gap)
             .with_ground(self.area.shape())
     }
+
+    fn get_known_request(&self) -> KnownRequest<'a> {
+        let &Self { store, fleet, area, query, include, filter, now, meter, .. } = self;
+        KnownRequest { store, fleet, area, query, include, filter, now, meter }
+    }
 }
 
 struct RankedArea {
@@ -75,6 +84,7 @@ struct RankedArea {
     /// It has only effective corrections, and at least those of the listed items.
     scan: AreaScan,
     amounts: Vec<KindAmounts>,
+    included: Option<IncludedMembers>,
 }
 
 pub fn build_filter<'a>(fleet: &'a Fleet, query: &'a Query, excluded_payloads: &'a AliasSet) -> ScanFilter<'a> {
@@ -101,13 +111,24 @@ fn refuse_candidates() -> ApiError {
     ApiError::new(StatusCode::BAD_REQUEST, detail).with_field("since", None)
 }
 
+fn get_max_exhaustive_row_count(query: &Query) -> usize {
+    MAX_EXHAUSTIVE_ROW_COUNT.max(EXHAUSTIVE_ROWS_PER_FEATURE * query.limit.unwrap_or(MAX_FEATURE_COUNT))
+}
+
+/// Returns whether a station prunes `query` on every history of over [`MAX_EXHAUSTIVE_ROW_COUNT`] rows.
+pub fn prunes_long_history(query: &Query) -> bool {
+    get_max_exhaustive_row_count(query) == MAX_EXHAUSTIVE_ROW_COUNT
+}
+
 /// Chooses between the two ways to the same result. Only an archive has runs.
 fn rank_area(input: &RankingInput) -> ApiResult<RankedArea> {
     if !input.store.is_archive() {
         return exhaustive::rank_area(input, None)?.ok_or_else(refuse_candidates);
     }
-    let limit = input.query.limit.unwrap_or(MAX_FEATURE_COUNT);
-    let max_row_count = MAX_EXHAUSTIVE_ROW_COUNT.max(EXHAUSTIVE_ROWS_PER_FEATURE * limit);
+    if !input.include.is_empty() {
+        return pruned::rank_area(input);
+    }
+    let max_row_count = get_max_exhaustive_row_count(input.query);
     if let Some(ranked) = exhaustive::rank_area(input, Some(max_row_count.min(MAX_CHEAP_ROW_COUNT)))? {
         return Ok(ranked);
     }
@@ -130,6 +151,18 @@ pub fn find_matches(
     now: Timestamp,
     meter: &WorkMeter,
 ) -> ApiResult<(Matches, Vec<KindAmounts>)> {
+    let (matches, amounts, _) = find_matches_and_members(node, (fleet, area, query), &[], now, meter)?;
+    Ok((matches, amounts))
+}
+
+/// As [`find_matches`], with the members of `include`. That is empty unless [`IncludedMembers::read_unless_pruned`] has left them.
+pub fn find_matches_and_members(
+    node: &NodeHandle,
+    (fleet, area, query): (&Fleet, &QueryArea, &Query),
+    include: &[Include],
+    now: Timestamp,
+    meter: &WorkMeter,
+) -> ApiResult<(Matches, Vec<KindAmounts>, Option<IncludedMembers>)> {
     let earlier_deletions = node.get_snapshot().pending_deletions.clone();
     let mut excluded = AliasSet::clone(&earlier_deletions);
     let upload_gap = UploadGap::from_plan(&node.get_snapshot().plan, fleet, node.id(), now);
@@ -137,14 +170,29 @@ pub fn find_matches(
     loop {
         let (store, filter) = (node.store(), build_filter(fleet, query, &excluded));
         let pruning_limits = PruningLimits::default();
-        let input =
-            RankingInput { store, node: node.id(), fleet, area, query, now, upload_gap, filter, meter, pruning_limits };
-        let RankedArea { ranking, listed, scan, amounts } = rank_area(&input)?;
+        let input = RankingInput {
+            store,
+            node: node.id(),
+            fleet,
+            area,
+            query,
+            include,
+            now,
+            upload_gap,
+            filter,
+            meter,
+            pruning_limits,
+        };
+        let RankedArea { ranking, listed, scan, amounts, included } = rank_area(&input)?;
         match pin_and_verify(node, ranking, listed, scan, &earlier_deletions, now)? {
             Ok(mut matches) => {
                 drop_on_helper(mem::take(&mut matches.scan.rows))?;
                 let unreadable_kinds = unreadable_kinds.into_iter().collect();
-                return Ok((Matches { excluded_payloads: excluded.into(), unreadable_kinds, ..matches }, amounts));
+                return Ok((
+                    Matches { excluded_payloads: excluded.into(), unreadable_kinds, ..matches },
+                    amounts,
+                    included,
+                ));
             }
             // The items that these made redundant now add value.
             Err(missing) => {

@@ -1,7 +1,8 @@
 //! The members `missing` and `cells`, which only a request's `include` adds to an answer or a watch.
 //!
 //! They have a read of their own, so a request without them pays nothing. It precedes that of `features`, so a payload that
-//! arrives in between is in `features`, and is never absent from both.
+//! arrives in between is in `features`, and is never absent from both. A station's limited query of a long history finds all
+//! members in one read.
 
 mod known_observations;
 
@@ -11,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use cairn_client::{CellCaptures, Feature, GeoJsonType, Include, MissingScan, NewestCapture, PointGeometry};
 use cairn_model::Timestamp;
 use cairn_model::clock::is_in_future;
+use cairn_model::executor::SerialExecutor;
 use cairn_model::fleet::Fleet;
 use cairn_model::footprint::Footprint;
 use cairn_model::grid::Cell;
@@ -27,7 +29,7 @@ use self::known_observations::{KnownObservation, KnownObservations};
 use super::answer_cursor::hash_value;
 use super::concurrency::WorkMeter;
 use super::convert::{convert_outline, convert_time, get_node_name, get_width_m};
-use super::matches::{Matches, build_filter};
+use super::matches::{Matches, build_filter, prunes_long_history};
 use super::problem::{ApiError, ApiResult};
 use crate::NodeHandle;
 
@@ -144,7 +146,7 @@ fn retain_best(scans: &mut Vec<KnownObservation>, kind: &Kind, area: &QueryArea)
         StackedFootprint { figure_index: figures.add_footprint(*footprint), is_visible }
     };
     let mut footprints = Vec::from_iter(scans.iter().map(stack_footprint));
-    mark_visible(&figures, &mut footprints);
+    mark_visible(&figures, &mut footprints, &SerialExecutor::UNDIVIDED);
     let mut footprints = footprints.iter();
     scans.retain(|_| footprints.next().is_some_and(|footprint| footprint.is_visible));
 }
@@ -180,7 +182,36 @@ impl IncludedMembers {
         now: Timestamp,
         meter: &WorkMeter,
     ) -> ApiResult<Self> {
-        let Some(include) = include.filter(|include| !include.is_empty()) else { return Ok(Self::default()) };
+        let read_known = |request: KnownRequest| request.read_observations().map(Some);
+        Ok(Self::read_with(node, (fleet, area, query), include, now, meter, read_known)?.unwrap_or_default())
+    }
+
+    /// As [`Self::read`]. Returns `None` if the ranking of `query` should find the members too.
+    pub fn read_unless_pruned(
+        node: &NodeHandle,
+        (fleet, area, query): (&Fleet, &QueryArea, &Query),
+        include: Option<&[Include]>,
+        now: Timestamp,
+        meter: &WorkMeter,
+    ) -> ApiResult<Option<Self>> {
+        Self::read_with(node, (fleet, area, query), include, now, meter, |request| {
+            if prunes_long_history(query) {
+                request.read_short_history()
+            } else {
+                request.read_observations().map(Some)
+            }
+        })
+    }
+
+    fn read_with(
+        node: &NodeHandle,
+        (fleet, area, query): (&Fleet, &QueryArea, &Query),
+        include: Option<&[Include]>,
+        now: Timestamp,
+        meter: &WorkMeter,
+        read_known: impl FnOnce(KnownRequest) -> ApiResult<Option<KnownObservations>>,
+    ) -> ApiResult<Option<Self>> {
+        let Some(include) = include.filter(|include| !include.is_empty()) else { return Ok(Some(Self::default())) };
         let cell_count = area.region().count_cells();
         if include.contains(&Include::Cells) && cell_count > MAX_CELL_COUNT {
             let reason =
@@ -198,7 +229,7 @@ impl IncludedMembers {
             now,
             meter,
         };
-        Ok(Self::from_known(request, &request.read_observations()?))
+        Ok(read_known(request)?.map(|known| Self::from_known(request, &known)))
     }
 
     pub(super) fn from_known(

@@ -4,7 +4,7 @@ use axum::Extension;
 use axum::http::HeaderMap;
 use axum::http::header::ORIGIN;
 use axum::response::Response;
-use cairn_client::{Answer, GeoJsonType, QueryRequest};
+use cairn_client::{Answer, GeoJsonType, Include, QueryRequest};
 use cairn_model::Timestamp;
 use cairn_model::query_area::QueryArea;
 use cairn_model::ranking::Query;
@@ -18,7 +18,7 @@ use super::coverage::{AnswerCoverage, build_coverage};
 use super::entries::{AnsweredQuery, Ground};
 use super::extract::JsonBody;
 use super::features::stream_features;
-use super::matches::{MAX_FEATURE_COUNT, Matches, find_matches};
+use super::matches::{MAX_FEATURE_COUNT, Matches, find_matches_and_members};
 use super::missing::IncludedMembers;
 use super::problem::ApiResult;
 use super::target::{Target, convert_selection, parse_kinds};
@@ -48,6 +48,7 @@ pub struct Evaluation {
     pub matches: Matches,
     pub coverage: AnswerCoverage,
     pub is_catching_up: bool,
+    included: Option<IncludedMembers>,
 }
 
 pub fn evaluate_query(
@@ -58,15 +59,27 @@ pub fn evaluate_query(
     now: Timestamp,
     meter: &WorkMeter,
 ) -> ApiResult<Evaluation> {
+    evaluate_with_members(node, snapshot, (area, query), &[], now, meter)
+}
+
+/// `include` is that of [`find_matches_and_members`].
+fn evaluate_with_members(
+    node: &NodeHandle,
+    snapshot: &Snapshot,
+    (area, query): (&QueryArea, &Query),
+    include: &[Include],
+    now: Timestamp,
+    meter: &WorkMeter,
+) -> ApiResult<Evaluation> {
     let fleet = &snapshot.fleet;
     let check = CatchUpCheck::start(node);
-    let (matches, amounts) = find_matches(node, fleet, area, query, now, meter)?;
+    let (matches, amounts, included) = find_matches_and_members(node, (fleet, area, query), include, now, meter)?;
     let is_catching_up = snapshot.is_catching_up || check.is_read_partial(node);
     // A gap may have begun or ended during the scan.
     let gaps = [&snapshot.header_gaps[..], &node.get_snapshot().header_gaps].concat();
     let station_claim = snapshot.claim_bounds.as_ref().filter(|_| !is_catching_up).map(|bounds| (bounds, &gaps[..]));
     let coverage = build_coverage(node.id(), fleet, station_claim, area, query.since, &matches, &amounts);
-    Ok(Evaluation { matches, coverage, is_catching_up })
+    Ok(Evaluation { matches, coverage, is_catching_up, included })
 }
 
 fn compute_answer(
@@ -87,8 +100,12 @@ fn compute_answer(
     };
     let target = Target::parse(fleet, request.area.as_deref(), request.geometry.as_ref(), request.route.as_ref())?;
     let area = target.to_query_area(fleet);
-    let mut included = IncludedMembers::read(node, fleet, &area, &query, request.include.as_deref(), now, meter)?;
-    let Evaluation { matches, coverage, is_catching_up } = evaluate_query(node, &snapshot, &area, &query, now, meter)?;
+    let include = request.include.as_deref();
+    let earlier_members = IncludedMembers::read_unless_pruned(node, (fleet, &area, &query), include, now, meter)?;
+    let include = include.filter(|_| earlier_members.is_none()).unwrap_or_default();
+    let Evaluation { matches, coverage, is_catching_up, included } =
+        evaluate_with_members(node, &snapshot, (&area, &query), include, now, meter)?;
+    let mut included = earlier_members.or(included).expect("one of the two reads has the members");
     included.remove_listed(&matches);
 
     let mut contact_starts =

@@ -10,6 +10,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 
 use axum::http::StatusCode;
+use cairn_model::executor::Executor;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -19,7 +20,7 @@ use super::problem::{ApiError, ApiResult};
 use crate::process::API_THREAD_NAME;
 
 /// Of one query: its own, and its helpers.
-pub const THREAD_COUNT: usize = 4;
+const THREAD_COUNT: usize = 4;
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -87,12 +88,30 @@ pub fn run_pipeline<T>(
     })
 }
 
-/// Runs `operation` for each of `inputs`, on this thread and its helpers.
-pub fn map_in_parallel<I: Send, O: Send>(
-    inputs: &mut [I],
-    operation: impl Fn(&mut I) -> O + Sync + Send,
-) -> ApiResult<Vec<O>> {
-    run_with_helpers(|pool| pool.install(|| inputs.par_iter_mut().with_max_len(1).map(operation).collect()))
+/// A query's thread and its helpers. Unlike the functions of this module, its methods also work on a helper.
+#[derive(Clone, Copy)]
+pub struct Helpers(());
+
+impl Helpers {
+    /// Only this thread and its helpers may use the result.
+    pub fn start() -> ApiResult<Self> {
+        run_with_helpers(|_| Self(()))
+    }
+
+    /// As [`run_in_parallel`].
+    pub fn join<M: Send, H: Send>(self, main: impl FnOnce() -> M + Send, helper: impl FnOnce() -> H + Send) -> (M, H) {
+        rayon::join(main, helper)
+    }
+}
+
+impl Executor for Helpers {
+    fn count_threads(&self) -> usize {
+        THREAD_COUNT
+    }
+
+    fn map_tasks<I: Send, O: Send>(&self, tasks: Vec<I>, operation: impl Fn(I) -> O + Send + Sync) -> Vec<O> {
+        tasks.into_par_iter().with_max_len(1).map(operation).collect()
+    }
 }
 
 /// Drops `value` on one of this thread's helpers, without waiting. A robot unmaps each large allocation that it frees.

@@ -66,14 +66,16 @@ pub fn list_runs(connection: &Connection, key: Tile, since: Timestamp) -> Result
     statement.query_and_then([key.0.cast_signed(), since], decode_row)?.collect()
 }
 
-/// Returns about how many rows the runs of `keys` have from `since` on, as if their times were evenly spread.
+/// Returns about how many rows the runs of `keys` have from `since` on, as if their times were evenly spread. The period of
+/// a key's first run has no start, so it counts from the key's first row.
 pub fn count_sealed_rows<'a>(
     connection: &Connection,
     keys: impl IntoIterator<Item = &'a Tile>,
     since: Timestamp,
 ) -> Result<usize> {
     let mut statement = connection.prepare_cached(
-        "SELECT total(row_count * iif(first_at >= ?2, 1, (last_at + 1.0 - ?2) / (last_at + 1.0 - first_at)))
+        "SELECT total(row_count * iif(first_at >= ?2, 1, min(1, (last_at + 1.0 - ?2)
+             / (last_at + 1.0 - max(first_at, (SELECT min(captured_at) FROM tiles WHERE tile = ?1))))))
          FROM tile_runs WHERE tile = ?1 AND last_at >= ?2",
     )?;
     let count_rows =

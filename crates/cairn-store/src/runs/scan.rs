@@ -4,12 +4,14 @@ use std::collections::BTreeSet;
 
 use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
+use cairn_model::executor::Executor;
 use cairn_model::fleet::Retractions;
 use cairn_model::grid::{Region, Tile};
 use cairn_model::header_codec::Summary;
-use cairn_model::item_run::{RunBuilder, RunHeader, get_entry_reach_m};
+use cairn_model::item_run::{BucketReader, PoolReader, RunBuilder, RunHeader, RunQuery, get_entry_reach_m};
 use cairn_model::query_area::QueryArea;
 use cairn_model::shape::Rasterizer;
+use cairn_model::value::ValueModel;
 use rusqlite::Connection;
 
 use super::pages::{RunBytes, RunPages, SharedSnapshot, Snapshot, WorkCallback, report_work};
@@ -17,11 +19,11 @@ use super::rows::{RowDivider, RowSelection, RowSink};
 use super::rules::RunRules;
 use super::summaries::list_unheld_summaries;
 use crate::area_scan::{AreaScan, ScanFilter, ScannedItem, Scanner};
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 use crate::index::corrections::{StoredCorrection, find_corrections};
 use crate::index::row::find_row;
 use crate::index::runs::{RowKey, find_predecessors, list_payload_rows, list_runs};
-use crate::index::tiles::{Holding, list_search_keys};
+use crate::index::tiles::list_search_keys;
 use crate::store::Store;
 
 /// A query packs the rows that it reads directly into runs of this many entries, which take less memory.
@@ -52,10 +54,15 @@ pub struct RunSource<'a, S> {
 
 impl<S: Snapshot> RunSource<'_, S> {
     /// Passes a reader for this thread to `read`.
-    pub fn read_pages<T>(&self, read: impl FnOnce(RunPages<'_, S>) -> Result<T>) -> Result<T> {
+    pub fn read_buckets<'q, T>(
+        &self,
+        run_query: &'q RunQuery<'q>,
+        read: impl FnOnce(&mut PoolReader<'q, '_, StoreError>) -> Result<T>,
+    ) -> Result<T> {
         self.store.read_runs(|connection| {
             let own_snapshot = connection.unchecked_transaction()?;
-            read(RunPages::new(self.store.volume(), (self.snapshot, &own_snapshot), &self.runs, self.add_work)?)
+            let pages = RunPages::new(self.store.volume(), (self.snapshot, &own_snapshot), &self.runs, self.add_work)?;
+            read(&mut BucketReader::new(run_query, pages))
         })
     }
 
@@ -71,41 +78,29 @@ impl<S: Snapshot> RunSource<'_, S> {
     }
 }
 
-/// Collects what a query reads directly under one key.
-struct DirectRows<'a, 'b, S> {
-    scanner: Scanner<'a, S>,
-    /// The scanner takes them after all payloads.
-    header_rows: Vec<(RowKey, Vec<u8>)>,
+/// What a query finds under one key.
+pub(crate) struct KeyContent<'a> {
     key: Tile,
+    runs: Vec<(RunHeader, RunBytes)>,
+    /// Those that are no entries, each with its column `item`.
+    rows: Vec<(RowKey, Vec<u8>)>,
+    /// Of the rows that were read directly.
     row_count: usize,
-    headers: Vec<RunHeader>,
-    runs: Vec<(Tile, RunBytes)>,
-    /// Those of all runs so far.
-    owner_keys: BTreeSet<Tile>,
-    add_work: WorkCallback<'b>,
+    add_work: WorkCallback<'a>,
 }
 
-impl<S> DirectRows<'_, '_, S> {
-    fn add_run(&mut self, header: RunHeader, bytes: RunBytes) {
-        self.owner_keys.extend(header.owner_keys.iter().map(|key| Tile(*key)));
-        self.headers.push(header);
-        self.runs.push((self.key, bytes));
-    }
-
+impl KeyContent<'_> {
     fn take_entries(&mut self, builder: &mut RunBuilder) {
         if !builder.is_empty() {
             let run = builder.take_run();
-            self.add_run(run.header, RunBytes::Transient(run.bytes));
+            self.runs.push((run.header, RunBytes::Transient(run.bytes)));
         }
     }
 }
 
-impl<S: FnMut(ScannedItem) -> bool> RowSink for DirectRows<'_, '_, S> {
+impl RowSink for KeyContent<'_> {
     fn accept_row(&mut self, row: RowKey, item_bytes: &[u8]) -> Result<()> {
-        if row.holding == Holding::Payload {
-            return self.scanner.scan_row(row, item_bytes);
-        }
-        self.header_rows.push((row, item_bytes.into()));
+        self.rows.push((row, item_bytes.into()));
         Ok(())
     }
 
@@ -115,6 +110,51 @@ impl<S: FnMut(ScannedItem) -> bool> RowSink for DirectRows<'_, '_, S> {
         }
         self.row_count += row_count;
         report_work(self.add_work, row_count)
+    }
+}
+
+/// Reads the keys of one query. Threads can share it if they can share the snapshot.
+pub(crate) struct KeyReader<'a, S> {
+    store: &'a Store,
+    snapshot: &'a S,
+    model: &'a ValueModel,
+    filter: ScanFilter<'a>,
+    rules: RunRules<'a>,
+    deleted_rows: Vec<(Tile, RowKey)>,
+    uncertain_rows: &'a [(Tile, RowKey)],
+    add_work: WorkCallback<'a>,
+}
+
+impl<'a, S: Snapshot> KeyReader<'a, S> {
+    pub(crate) fn read_key(&self, key: Tile) -> Result<KeyContent<'a>> {
+        let &Self { store, snapshot, model, filter, add_work, .. } = self;
+        let since = filter.captured_since.unwrap_or(Timestamp::MIN);
+        let mut content = KeyContent { key, runs: Vec::new(), rows: Vec::new(), row_count: 0, add_work };
+        let (mut divider, mut tail_start) = (RowDivider::new(snapshot, model, filter), Some(since));
+        for mut run in snapshot.run_read(|snapshot| list_runs(snapshot, key, since))? {
+            let period = since.max(*run.period.start())..=*run.period.end();
+            tail_start = period.end().checked_add(1);
+            let is_in_run = |(other, row): &(Tile, RowKey)| *other == key && period.contains(&row.captured_at);
+            let is_entry = |located: &(Tile, RowKey)| is_in_run(located) && located.1.arrival <= run.last_arrival;
+            if self.rules.is_valid(key, &run) && !self.deleted_rows.iter().any(is_in_run) {
+                divider.divide_rows(key, &period, RowSelection::Unsealed(store), &mut content)?;
+                if self.uncertain_rows.iter().any(is_entry) {
+                    run.header.discard_occlusions();
+                }
+                let (first_page, last_at, build_id) = (run.first_page, *period.end(), run.header.build_id);
+                content.runs.push((run.header, RunBytes::Stored { first_page, last_at, build_id }));
+            } else {
+                divider.divide_rows(key, &period, RowSelection::All, &mut content)?;
+            }
+        }
+        if let Some(tail_start) = tail_start {
+            divider.divide_rows(key, &(tail_start..=Timestamp::MAX), RowSelection::All, &mut content)?;
+        }
+        content.take_entries(&mut divider.builder);
+        if content.row_count > MAX_DIRECT_ROW_COUNT {
+            store.volume().requested_run_keys.lock().insert(key);
+        }
+        Ok(content)
     }
 }
 
@@ -142,82 +182,69 @@ impl Store {
         area: &QueryArea,
         filter: ScanFilter<'_>,
         add_work: WorkCallback,
+        executor: &impl Executor,
         use_scan: impl FnOnce(RunScan, &RunSource<SharedSnapshot>) -> T,
     ) -> Result<T> {
         self.volume().removals.enable();
         self.read_index_exclusively(|connection| {
             let snapshot = SharedSnapshot::begin(connection)?;
-            let (scan, source) = self.open_runs(&snapshot, area, filter, &[], add_work)?;
+            let (scan, source) = self.open_runs(&snapshot, area, filter, &[], add_work, |reader, keys| {
+                executor.map_tasks(keys, |key| reader.read_key(key))
+            })?;
             Ok(use_scan(scan, &source))
         })
     }
 
-    /// A run that has one of `uncertain_rows` loses its occlusions.
+    /// A run that has one of `uncertain_rows` loses its occlusions. `read_keys` calls [`KeyReader::read_key`] for each key.
     pub(crate) fn open_runs<'a, S: Snapshot>(
         &'a self,
-        shared_snapshot: &'a S,
+        snapshot: &'a S,
         area: &QueryArea,
         filter: ScanFilter<'_>,
         uncertain_rows: &[(Tile, RowKey)],
         add_work: WorkCallback<'a>,
+        read_keys: impl for<'k> Fn(&KeyReader<'k, S>, Vec<Tile>) -> Vec<Result<KeyContent<'k>>>,
     ) -> Result<(RunScan, RunSource<'a, S>)> {
         let (fleet, resolution) = (self.volume().get_fleet(), area.resolution());
         let reached_shape = area.shape().clone().with_margin(get_entry_reach_m(resolution));
         let reached_region = Rasterizer::new(resolution).compute_region(&reached_shape);
-        let since = filter.captured_since.unwrap_or(Timestamp::MIN);
-        shared_snapshot.run_read(|snapshot| {
+        let (rules, deleted_rows) = snapshot.run_read(|snapshot| {
             let rules = RunRules::read(snapshot, filter.retractions.unwrap_or(&fleet.retractions))?;
-            let deleted_rows = locate_payloads(snapshot, filter.deleted_payloads)?;
-            let (mut items, mut divider) = (Vec::new(), RowDivider::new(snapshot, &fleet.model, filter));
-            let accept_item = |item| {
-                items.push(item);
-                true
-            };
-            let scanner = Scanner::new(&fleet.model, area, filter, accept_item);
-            let (header_rows, headers, runs, owner_keys) = Default::default();
-            let mut direct =
-                DirectRows { scanner, header_rows, key: Tile(0), row_count: 0, headers, runs, owner_keys, add_work };
-            let mut read_key = |direct: &mut DirectRows<_>, key| -> Result<()> {
-                (direct.key, direct.row_count) = (key, 0);
-                let mut tail_start = Some(since);
-                for mut run in list_runs(snapshot, key, since)? {
-                    let period = since.max(*run.period.start())..=*run.period.end();
-                    tail_start = period.end().checked_add(1);
-                    let is_in_run = |(other, row): &(Tile, RowKey)| *other == key && period.contains(&row.captured_at);
-                    let is_entry =
-                        |located: &(Tile, RowKey)| is_in_run(located) && located.1.arrival <= run.last_arrival;
-                    if rules.is_valid(key, &run) && !deleted_rows.iter().any(is_in_run) {
-                        divider.divide_rows(key, &period, RowSelection::Unsealed, direct)?;
-                        if uncertain_rows.iter().any(is_entry) {
-                            run.header.discard_occlusions();
-                        }
-                        let (first_page, last_at, build_id) = (run.first_page, *period.end(), run.header.build_id);
-                        direct.add_run(run.header, RunBytes::Stored { first_page, last_at, build_id });
-                    } else {
-                        divider.divide_rows(key, &period, RowSelection::All, direct)?;
-                    }
-                }
-                if let Some(tail_start) = tail_start {
-                    divider.divide_rows(key, &(tail_start..=Timestamp::MAX), RowSelection::All, direct)?;
-                }
-                direct.take_entries(&mut divider.builder);
-                if direct.row_count > MAX_DIRECT_ROW_COUNT {
-                    self.volume().requested_run_keys.lock().insert(key);
-                }
-                Ok(())
-            };
-            let search_keys = list_search_keys(&reached_region, resolution);
-            search_keys.iter().try_for_each(|key| read_key(&mut direct, *key))?;
-            // A wide observation that matches has a row under one of the search keys, and its entry under its owner key.
-            (&direct.owner_keys - &search_keys).into_iter().try_for_each(|key| read_key(&mut direct, key))?;
-            drop(divider);
-            let DirectRows { mut scanner, header_rows, headers, runs, .. } = direct;
-            header_rows.into_iter().try_for_each(|(row, item_bytes)| scanner.scan_row(row, &item_bytes))?;
+            Ok((rules, locate_payloads(snapshot, filter.deleted_payloads)?))
+        })?;
+        let model = &fleet.model;
+        let reader = KeyReader { store: self, snapshot, model, filter, rules, deleted_rows, uncertain_rows, add_work };
+        let read_keys = |keys: &BTreeSet<Tile>| -> Result<Vec<_>> {
+            read_keys(&reader, keys.iter().copied().collect()).into_iter().collect()
+        };
+        let search_keys = list_search_keys(&reached_region, resolution);
+        let mut contents = read_keys(&search_keys)?;
+        // A wide observation that matches has a row under one of the search keys, and its entry under its owner key.
+        let owner_keys = contents.iter().flat_map(|content| &content.runs).flat_map(|(header, _)| &header.owner_keys);
+        let owner_keys = BTreeSet::from_iter(owner_keys.map(|key| Tile(*key)));
+        contents.extend(read_keys(&(&owner_keys - &search_keys))?);
+
+        let (mut items, mut headers, mut runs, mut rows) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        for content in contents {
+            rows.extend(content.rows);
+            for (header, bytes) in content.runs {
+                headers.push(header);
+                runs.push((content.key, bytes));
+            }
+        }
+        let accept_item = |item| {
+            items.push(item);
+            true
+        };
+        let mut scanner = Scanner::new(model, area, filter, accept_item);
+        rows.sort_by_key(|(row, _)| row.holding);
+        rows.into_iter().try_for_each(|(row, item_bytes)| scanner.scan_row(row, &item_bytes))?;
+        let (scan, successors) = snapshot.run_read(|snapshot| {
             let scan = self.complete_scan(snapshot, filter, scanner.into_scan())?;
-            let successors = find_predecessors(snapshot, scan.rows.iter().map(|row| row.arrival).collect())?;
-            let predecessors = successors.into_values().flatten().collect();
-            let source = RunSource { store: self, snapshot: shared_snapshot, runs, add_work };
-            Ok((RunScan { items, scan, predecessors, reached_region, headers }, source))
-        })
+            find_predecessors(snapshot, scan.rows.iter().map(|row| row.arrival).collect()).map(|found| (scan, found))
+        })?;
+        let predecessors = successors.into_values().flatten().collect();
+        let source = RunSource { store: self, snapshot, runs, add_work };
+        Ok((RunScan { items, scan, predecessors, reached_region, headers }, source))
     }
 }

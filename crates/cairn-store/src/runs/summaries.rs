@@ -1,4 +1,4 @@
-//! The summaries that a query of runs adds to `known`. It has not seen most payloads' ids, so the index tells which are held.
+//! The summaries that a station's query adds to `known`. The index tells which are held, so most blocks are never decoded.
 
 use std::cell::Cell;
 

@@ -100,13 +100,13 @@ fn a_split_scan_equals_a_whole_one_and_fails_without_its_second_half() {
     let expected = list_rows(store.scan_area(&area, ScanFilter::default(), accept_item).unwrap());
     assert_eq!(expected.len(), 999);
 
-    let (read_index, match_rows) = store.split_area_scan(&area, ScanFilter::default(), accept_item);
+    let (read_index, match_rows) = store.split_area_scan(&area, ScanFilter::default(), false, accept_item);
     let actual = std::thread::scope(|scope| {
         scope.spawn(match_rows);
         read_index().unwrap()
     });
     assert_eq!(list_rows(actual), expected);
-    let (read_index, match_rows) = store.split_area_scan(&area, ScanFilter::default(), accept_item);
+    let (read_index, match_rows) = store.split_area_scan(&area, ScanFilter::default(), false, accept_item);
     drop(match_rows);
     assert!(read_index().is_err());
 }

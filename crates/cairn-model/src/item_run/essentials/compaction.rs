@@ -51,13 +51,20 @@ impl Overflow<'_> {
 
     pub(super) fn complete_keys(self, essential: &mut EssentialKeys) {
         essential.keys.extend(self.ends.into_iter().flatten().map(|(_, key, _)| key));
-        essential.covered_positions = self.points.list_covered_positions();
-        essential.overflow = self.amount;
+        essential.covered_positions.extend(self.points.list_covered_positions());
+        essential.overflow.item_count += self.amount.item_count;
+        essential.overflow.size_bytes += self.amount.size_bytes;
     }
 }
 
 impl Essentials<'_> {
-    pub(super) fn compact_front(&mut self) {
+    pub(super) fn limit_front(&mut self) {
+        if self.visibility.is_some() && self.front.len() >= self.max_front_count {
+            self.compact_front();
+        }
+    }
+
+    fn compact_front(&mut self) {
         self.filter_front();
         let Self { run_query, front, slots, visibility: Some(visibility), overflow, certain_keys, .. } = self else {
             return;

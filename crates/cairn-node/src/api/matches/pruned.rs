@@ -10,16 +10,18 @@ use cairn_store::{AreaScan, RunScan, RunSource, SharedSnapshot, StoreError};
 use super::run_threads::RunThreads;
 use super::{MAX_CANDIDATE_COUNT, RankedArea, RankingInput};
 use super::{add_scanned_item, collect_payload_aliases, refuse_candidates};
-use crate::api::coverage::{add_summaries, build_summary_filter};
+use crate::api::coverage::{add_summaries, select_summaries};
+use crate::api::missing::IncludedMembers;
 use crate::api::problem::ApiResult;
-use crate::api::query_threads::{THREAD_COUNT, run_in_parallel};
+use crate::api::query_threads::Helpers;
 
 /// A selected item takes about as long to read and rank as this many rows.
 const ROWS_PER_ITEM: usize = 2;
 
 pub fn rank_area(input: &RankingInput) -> ApiResult<RankedArea> {
-    let add_work = |row_count| input.meter.add_work(row_count);
-    input.store.scan_runs(input.area, input.filter, &add_work, |run_scan, source| rank_runs(input, run_scan, source))?
+    let (add_work, helpers) = (|row_count| input.meter.add_work(row_count), Helpers::start()?);
+    let use_scan = |run_scan, source: &RunSource<SharedSnapshot>| rank_runs(input, helpers, run_scan, source);
+    input.store.scan_runs(input.area, input.filter, &add_work, &helpers, use_scan)?
 }
 
 /// The candidates so far, with their rows.
@@ -62,15 +64,8 @@ impl Selection<'_, '_> {
     /// Returns whether there were any.
     fn add_contenders(&mut self, steps: Steps) -> ApiResult<bool> {
         let is_unchanged = self.previous_steps.as_ref().is_some_and(|previous| previous.has_same_thresholds(&steps));
-        let pruners = Vec::from_iter(self.pruners.iter_mut().filter(|pruner| pruner.may_have_contenders(is_unchanged)));
-        let tasks = pruners.iter().flat_map(|pruner| (0..THREAD_COUNT).map(move |index| (&**pruner, index)));
-        let shards = self.threads.run_tasks(tasks, |reader, (pruner, index)| {
-            pruner.find_contenders(reader, &steps, (index, THREAD_COUNT))
-        })?;
-        let mut shards = shards.into_iter();
-        let tasks = pruners.into_iter().map(|pruner| (pruner, Vec::from_iter(shards.by_ref().take(THREAD_COUNT))));
-        let selected =
-            self.threads.run_tasks(tasks, |reader, (pruner, shards)| pruner.select_contenders(reader, shards))?;
+        let pruners = self.pruners.iter_mut().filter(|pruner| pruner.may_have_contenders(is_unchanged));
+        let selected = self.threads.map_pruners(pruners, |pruner| pruner.select_contenders(self.threads, &steps))?;
         selected.iter().try_for_each(|items| self.add_items(items))?;
         self.candidates.set_omissions(self.collect_omissions());
         self.previous_steps = Some(steps);
@@ -79,19 +74,19 @@ impl Selection<'_, '_> {
 
     /// Ranks the candidates, and adds those that could change the result. Returns that if there is none.
     fn run_round(&mut self, maxima: &Maxima) -> ApiResult<Option<Ranking>> {
-        let members =
-            Members::from_findings(self.candidates.clone(), &[], maxima.clone(), self.candidates.find_repeats());
+        let repeats = self.candidates.find_repeats(&self.threads.helpers);
+        let members = Members::from_findings(self.candidates.clone(), &[], maxima.clone(), repeats);
         let ranking = members.rank_items();
         Ok((!self.add_contenders(Steps::new(&self.candidates, &members, &ranking))?).then_some(ranking))
     }
 
     /// Call it with the essential candidates. Further ones are hidden, so they change neither the maxima nor the coverage.
     fn complete_ranking(&mut self) -> ApiResult<Ranking> {
-        let essentials = self.candidates.clone();
+        let (essentials, helpers) = (self.candidates.clone(), self.threads.helpers);
         // Under a limit the maxima seldom change the contenders, and finding them takes as long as a round.
         let is_limited = self.input.query.limit.is_some_and(|limit| limit < self.scan.rows.len());
         let run_early_round = || is_limited.then(|| self.run_round(&Maxima::default())).transpose();
-        let (early_ranking, maxima) = run_in_parallel(run_early_round, || essentials.find_maxima())?;
+        let (early_ranking, maxima) = helpers.join(run_early_round, || essentials.find_maxima(&helpers));
         early_ranking?;
         let run_rounds = || loop {
             if let Some(ranking) = self.run_round(&maxima)? {
@@ -100,13 +95,14 @@ impl Selection<'_, '_> {
         };
         let compute_coverage =
             || Members::from_findings(essentials, &[], maxima.clone(), Repeats::default()).compute_coverage();
-        let (ranking, coverage) = run_in_parallel(run_rounds, compute_coverage)?;
+        let (ranking, coverage) = helpers.join(run_rounds, compute_coverage);
         Ok(Ranking { coverage, ..ranking? })
     }
 }
 
 pub(super) fn rank_runs(
     input: &RankingInput,
+    helpers: Helpers,
     mut run_scan: RunScan,
     source: &RunSource<SharedSnapshot>,
 ) -> ApiResult<RankedArea> {
@@ -114,26 +110,29 @@ pub(super) fn rank_runs(
     let run_query =
         RunQuery::new((area, &run_scan.reached_region), fleet, query, now, mem::take(&mut run_scan.headers))
             .with_limits(pruning_limits);
-    let threads = RunThreads { run_query: &run_query, source, retractions: &fleet.retractions, now };
+    let threads = RunThreads { run_query: &run_query, source, retractions: &fleet.retractions, now, helpers };
     let has_distinct_kind =
         query.kinds.as_ref().is_none_or(|kinds| kinds.iter().any(|kind| fleet.model.is_distinct(Some(*kind))));
     let prepare_points = || has_distinct_kind.then(|| run_query.get_sample_positions());
-    let (surveys, corrections) = run_in_parallel(|| threads.survey_runs(&run_scan), prepare_points)?.0?;
+    let (surveys, corrections) = helpers.join(|| threads.survey_runs(&run_scan), prepare_points).0?;
     let is_corrected = |id_prefix: &u64| corrections.get_status(*id_prefix) != CorrectionStatus::Uncorrected;
     let (RunScan { items, scan, .. }, mut known) = (run_scan, input.create_known());
     known.supersede_ids(items.iter().map(|scanned| scanned.item.id_prefix).filter(is_corrected));
     let mut candidates = Candidates::for_area(area, fleet, query, now).with_corrections(corrections.clone());
-    items.into_iter().for_each(|scanned| add_scanned_item(&mut candidates, &mut known, &scanned));
+    items.iter().for_each(|scanned| add_scanned_item(&mut candidates, &mut known, scanned));
+    let request = input.get_known_request();
+    let items = (!input.include.is_empty()).then_some(items);
 
     let has_summaries =
         query.kinds.as_ref().is_none_or(|kinds| kinds.iter().any(|kind| !fleet.model.is_distinct(Some(*kind))));
     let pruners = Pruner::create_all(&run_query, &surveys);
     let mut selection = Selection { input, threads: &threads, pruners, candidates, scan, previous_steps: None };
-    let select_essentials =
-        || threads.run_tasks(&mut selection.pruners, |reader, pruner| pruner.select_essentials(reader));
+    let select_essentials = || threads.map_pruners(&mut selection.pruners, |pruner| pruner.select_essentials(&threads));
     let list_summaries = || if has_summaries { source.list_unheld_summaries(area, filter) } else { Ok(Vec::new()) };
-    let (essentials, summaries) = run_in_parallel(select_essentials, list_summaries)?;
-    let (essentials, mut summaries) = (essentials?, summaries?);
+    let select_newest = || request.select_newest(&threads, &surveys);
+    let (essentials, (summaries, newest)) =
+        helpers.join(select_essentials, || helpers.join(list_summaries, select_newest));
+    let (essentials, summaries, newest) = (essentials?, summaries?, newest?);
     for (index, EssentialItems { items, covered_positions }) in essentials.iter().enumerate() {
         selection.add_items(items)?;
         if let Some(kind) = selection.pruners[index].kind {
@@ -144,18 +143,25 @@ pub(super) fn rank_runs(
     known.add_omissions(&omissions);
     selection.candidates.set_omissions(omissions);
 
+    let corrections = &*corrections;
     let compute_amounts = move || {
         let selected = essentials.iter().flat_map(|essentials| &essentials.items);
         known.supersede_ids(selected.clone().map(|selected| selected.item.id_prefix).filter(is_corrected));
         selected.for_each(|selected| known.add_match(&selected.item, selected.get_footprint(), true));
-        let mut is_match = build_summary_filter(area, filter);
-        summaries.retain(|summary| known.accepts_summary(summary, filter.captured_since) && is_match(summary));
-        add_summaries(&mut known, store, &summaries, filter, now).map(|()| known.compute_amounts())
+        let summaries = select_summaries(&mut known, summaries, area, filter);
+        add_summaries(&mut known, store, &summaries, filter, now)?;
+        let entries = essentials.into_iter().flat_map(|essentials| essentials.items).chain(newest);
+        let observations =
+            items.map(|items| request.collect_selection(items, entries.collect(), summaries, corrections));
+        let included =
+            observations.transpose()?.map(|observations| IncludedMembers::from_known(request, &observations));
+        ApiResult::Ok((known.compute_amounts(), included))
     };
-    let (ranking, amounts) = run_in_parallel(|| selection.complete_ranking(), compute_amounts)?;
+    let (ranking, amounts) = helpers.join(|| selection.complete_ranking(), compute_amounts);
     let (ranking, mut scan) = (ranking?, selection.scan);
     let listed_ids = ranking.items.iter().chain(&ranking.pending).map(|ranked| scan.rows[ranked.index].id_prefix);
     scan.corrections = threads.find_corrections(listed_ids.filter(is_corrected).collect())?;
     let listed = collect_payload_aliases(&scan, ranking.items.iter().map(|ranked| ranked.index));
-    Ok(RankedArea { ranking, listed, scan, amounts: amounts? })
+    let (amounts, included) = amounts?;
+    Ok(RankedArea { ranking, listed, scan, amounts, included })
 }

@@ -1,7 +1,9 @@
 //! The ranking from runs, against the exhaustive one and against the definition of value.
 
 mod bounded_work;
+mod dispatch;
 mod history;
+mod late_rows;
 mod rare_cases;
 mod watches;
 
@@ -9,7 +11,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::f64::consts::TAU;
 use std::ops::Range;
 
-use cairn_client::Include;
+use cairn_model::executor::SerialExecutor;
 use cairn_model::fleet::Area;
 use cairn_model::grid::Cell;
 use cairn_model::item::Item;
@@ -25,7 +27,7 @@ use rand::prelude::*;
 
 use self::history::{History, Mix, NOW, STATION};
 use super::*;
-use crate::api::missing::{IncludedMembers, KnownRequest};
+use crate::api::query_threads::Helpers;
 
 fn draw_ring(history: &mut History, centre_m: [f64; 2], radius_m: f64) -> LineString {
     let vertex_count = *[4, 7, 40].choose(&mut history.rng).unwrap();
@@ -92,8 +94,20 @@ fn create_input<'a>(
 ) -> RankingInput<'a> {
     let (store, fleet, upload_gap) = (&history.store, &history.fleet, UploadGap::default());
     let filter = build_filter(fleet, query, excluded);
-    let pruning_limits = PruningLimits { min_compacted_count: history.min_compacted_count, ..PruningLimits::default() };
-    RankingInput { store, node: STATION, fleet, area, query, now: NOW, upload_gap, filter, meter, pruning_limits }
+    let (include, pruning_limits) = (&[], history.pruning_limits);
+    RankingInput {
+        store,
+        node: STATION,
+        fleet,
+        area,
+        query,
+        include,
+        now: NOW,
+        upload_gap,
+        filter,
+        meter,
+        pruning_limits,
+    }
 }
 
 #[track_caller]
@@ -208,15 +222,29 @@ fn lists_other_redundant_scans(history: &History, input: &RankingInput) -> bool 
     pruned != exhaustive
 }
 
-/// Returns the members from runs and from all rows. Each has the ids of `missing`, and `cells`.
-fn read_included_members(input: &RankingInput, include: &[Include]) -> [serde_json::Value; 2] {
-    let &RankingInput { store, fleet, area, query, filter, now, meter, .. } = input;
-    let request = KnownRequest { store, fleet, area, query, include, filter, now, meter };
-    [request.read_from_runs().ok().unwrap(), request.read_exhaustively(None).ok().unwrap().unwrap()].map(|known| {
-        let IncludedMembers { missing, cells, is_truncated } = IncludedMembers::from_known(request, &known);
+/// Returns the members from their own read of runs, from the pruned ranking, and from all rows. Each has the ids of `missing`,
+/// and `cells`.
+fn read_included_members(input: &RankingInput, include: &[Include]) -> [serde_json::Value; 3] {
+    let input = RankingInput { include, ..*input };
+    let request = input.get_known_request();
+    let [from_runs, from_rows] =
+        [request.read_from_runs().ok().unwrap(), request.read_exhaustively(None).ok().unwrap().unwrap()]
+            .map(|known| IncludedMembers::from_known(request, &known));
+    let from_ranking = rank_area(&input).ok().unwrap().included.unwrap();
+    [from_runs, from_ranking, from_rows].map(|IncludedMembers { missing, cells, is_truncated }| {
         let ids = missing.map(|missing| Vec::from_iter(missing.into_iter().map(|feature| feature.id)));
         serde_json::json!([ids, cells, is_truncated])
     })
+}
+
+/// Returns an area that contains most of `history`.
+fn draw_whole_area(history: &mut History) -> QueryArea {
+    let ground = Polygon::new(draw_ring(history, [0.0; 2], 2500.0), Vec::new());
+    QueryArea::from_geometry(&ground.into(), history.fleet.model.resolution)
+}
+
+fn count_matches(ranked: &RankedArea) -> usize {
+    ranked.amounts.iter().map(|amounts| amounts.known.observation_count).sum()
 }
 
 fn change_history(history: &mut History) {
@@ -267,8 +295,12 @@ fn check_seeded_histories(seeds: Range<u64>, create_history: fn(u64) -> History)
                     assert_defined_values(&history, &input, &actual, &context);
                 } else if query_index == 1 {
                     let include = [&[Include::Missing][..], &[Include::Cells], &[Include::Missing, Include::Cells]];
-                    let [actual, expected] = read_included_members(&input, include[round % 3]);
-                    assert!(actual == expected, "the included members differ: {context}");
+                    let [from_runs, from_ranking, expected] = read_included_members(&input, include[round % 3]);
+                    assert!(from_runs == expected, "the included members differ: {context}");
+                    assert!(from_ranking == expected, "the ranking's included members differ: {context}");
+                } else {
+                    let actual = exhaustive::rank_area(&input, Some(MAX_CANDIDATE_COUNT)).ok().unwrap().unwrap();
+                    assert_equal_answers(&actual, &expected, &format!("without the held summaries, {context}"));
                 }
             }
         }
@@ -298,42 +330,24 @@ fn runs_give_the_exhaustive_answer_on_many_histories() {
 }
 
 #[test]
-fn a_limited_query_ranks_few_of_the_matches() {
-    let mut history = History::new(1);
-    history.add_payloads(30_000);
-    seal_all_runs(&mut RunSealer::new(history.store.clone(), RunLimits::default()));
-    let ground = Polygon::new(draw_ring(&mut history, [0.0; 2], 2500.0), Vec::new());
-    let area = QueryArea::from_geometry(&ground.into(), history.fleet.model.resolution);
-    let (query, excluded, meter) =
-        (Query { limit: Some(20), ..Query::default() }, AliasSet::new(), WorkMeter::default());
-    let ranked = pruned::rank_area(&create_input(&history, &area, &query, (&excluded, &meter))).ok().unwrap();
-    let match_count: usize = ranked.amounts.iter().map(|amounts| amounts.known.observation_count).sum();
-    assert!(
-        match_count > 25_000 && ranked.scan.rows.len() < match_count / 5,
-        "{} of {match_count}",
-        ranked.scan.rows.len()
-    );
-}
-
-#[test]
 fn a_query_keeps_its_snapshot_of_runs_that_are_replaced_meanwhile() {
     let mut history = History::new(1);
     history.add_payloads(3000);
     let mut sealer =
         RunSealer::new(history.store.clone(), RunLimits { max_direct_row_count: 32, max_run_row_count: 600 });
     seal_all_runs(&mut sealer);
-    let ground = Polygon::new(draw_ring(&mut history, [0.0; 2], 2500.0), Vec::new());
-    let area = QueryArea::from_geometry(&ground.into(), history.fleet.model.resolution);
+    let area = draw_whole_area(&mut history);
     let (query, excluded, meter) =
         (Query { limit: Some(20), ..Query::default() }, AliasSet::new(), WorkMeter::default());
     let input = create_input(&history, &area, &query, (&excluded, &meter));
     let expected = exhaustive::rank_area(&input, None).ok().unwrap().unwrap();
-    let actual = history.store.scan_runs(&area, input.filter, &|_| true, |run_scan, source| {
-        let mut fleet = history.fleet.clone();
-        fleet.retractions.periods.push((NodeId(0), 0..NOW));
-        history.store.set_fleet(fleet.into());
-        seal_all_runs(&mut sealer);
-        pruned::rank_runs(&input, run_scan, source)
-    });
+    let actual =
+        history.store.scan_runs(&area, input.filter, &|_| true, &SerialExecutor::UNDIVIDED, |run_scan, source| {
+            let mut fleet = history.fleet.clone();
+            fleet.retractions.periods.push((NodeId(0), 0..NOW));
+            history.store.set_fleet(fleet.into());
+            seal_all_runs(&mut sealer);
+            pruned::rank_runs(&input, Helpers::start()?, run_scan, source)
+        });
     assert_equal_answers(&actual.unwrap().ok().unwrap(), &expected, "after the runs were replaced");
 }

@@ -10,15 +10,16 @@ use cairn_model::fleet::Fleet;
 use cairn_model::footprint::Footprint;
 use cairn_model::header_codec::Summary;
 use cairn_model::item::Item;
-use cairn_model::item_run::{Pruner, RunQuery, SelectedItem};
+use cairn_model::item_run::{Pruner, RunQuery, RunSurvey, SelectedItem};
 use cairn_model::query_area::QueryArea;
-use cairn_model::ranking::{CorrectionStatus, Query, Selection};
+use cairn_model::ranking::{CorrectionGraph, CorrectionStatus, Query, Selection};
 use cairn_store::{Holding, RunScan, RunSource, ScanFilter, ScannedItem, SharedSnapshot, Store, StoreError};
 
 use crate::api::concurrency::WorkMeter;
 use crate::api::coverage::{build_summary_filter, list_matching_summaries, list_predecessors};
 use crate::api::matches::{MAX_EXHAUSTIVE_ROW_COUNT, RunThreads};
 use crate::api::problem::{ApiError, ApiResult};
+use crate::api::query_threads::Helpers;
 
 /// Bounds the memory of one request, at about 200 MB. The entries of runs do not count.
 const MAX_ITEM_COUNT: usize = 1_000_000;
@@ -57,10 +58,15 @@ fn refuse_items() -> ApiError {
 
 impl KnownRequest<'_> {
     pub fn read_observations(self) -> ApiResult<KnownObservations> {
+        self.read_short_history()?.map_or_else(|| self.read_from_runs(), Ok)
+    }
+
+    /// Returns `None` if the history is so long that it must be read from runs.
+    pub fn read_short_history(self) -> ApiResult<Option<KnownObservations>> {
         if !self.store.is_archive() {
-            return self.read_exhaustively(None)?.ok_or_else(refuse_items);
+            return self.read_exhaustively(None)?.ok_or_else(refuse_items).map(Some);
         }
-        self.read_exhaustively(Some(MAX_EXHAUSTIVE_ROW_COUNT))?.map_or_else(|| self.read_from_runs(), Ok)
+        self.read_exhaustively(Some(MAX_EXHAUSTIVE_ROW_COUNT))
     }
 
     /// Returns `None` if the area's runs have more than `max_row_count` rows, or too many observations match.
@@ -98,50 +104,69 @@ impl KnownRequest<'_> {
     }
 
     pub fn read_from_runs(self) -> ApiResult<KnownObservations> {
-        let add_work = |row_count| self.meter.add_work(row_count);
-        self.store
-            .scan_runs(self.area, self.filter, &add_work, |run_scan, source| self.select_entries(run_scan, source))?
+        let (add_work, helpers) = (|row_count| self.meter.add_work(row_count), Helpers::start()?);
+        let use_scan = |run_scan, source: &RunSource<SharedSnapshot>| self.select_entries(helpers, run_scan, source);
+        self.store.scan_runs(self.area, self.filter, &add_work, &helpers, use_scan)?
     }
 
-    fn select_entries(self, mut run_scan: RunScan, source: &RunSource<SharedSnapshot>) -> ApiResult<KnownObservations> {
+    fn select_entries(
+        self,
+        helpers: Helpers,
+        mut run_scan: RunScan,
+        source: &RunSource<SharedSnapshot>,
+    ) -> ApiResult<KnownObservations> {
         let Self { fleet, area, query, include, filter, now, .. } = self;
-        if run_scan.items.len() > MAX_ITEM_COUNT {
-            return Err(refuse_items());
-        }
         let (mut summaries, mut is_match) =
             (source.list_unheld_summaries(area, filter)?, build_summary_filter(area, filter));
         summaries.retain(|summary| summary.is_listable(fleet, query.since) && is_match(summary));
-        let mut known = KnownObservations::default();
-        self.add_summaries(
-            &mut known,
-            summaries,
-            run_scan.items.iter().map(|scanned| scanned.item.id_prefix).collect(),
-        )?;
         // Only a held scan of its own kind can hide a missing one.
         let can_hide = include.contains(&Include::Missing) && query.selection == Selection::Best;
-        let hiding_kinds =
-            HashSet::<_>::from_iter(known.summaries.iter().filter(|_| can_hide).map(|(_, item)| item.kind));
+        let hiding_kinds = HashSet::<_>::from_iter(summaries.iter().filter(|_| can_hide).map(|it| Some(it.kind)));
         if hiding_kinds.is_empty() && !include.contains(&Include::Cells) {
-            return Ok(known);
+            return self.collect_selection(run_scan.items, Vec::new(), summaries, &CorrectionGraph::default());
         }
         let headers = mem::take(&mut run_scan.headers);
         let run_query = RunQuery::new((area, &run_scan.reached_region), fleet, query, now, headers);
-        let threads = RunThreads { run_query: &run_query, source, retractions: &fleet.retractions, now };
+        let threads = RunThreads { run_query: &run_query, source, retractions: &fleet.retractions, now, helpers };
         let (surveys, corrections) = threads.survey_runs(&run_scan)?;
-        let entries = threads.run_tasks(Pruner::create_all(&run_query, &surveys), |reader, mut pruner| {
-            let mut entries = Vec::new();
-            if hiding_kinds.contains(&pruner.kind) {
-                entries = pruner.select_essentials(reader)?.items;
-            }
-            if include.contains(&Include::Cells) {
-                entries.extend(pruner.select_newest(reader)?);
-            }
-            Ok(entries)
-        })?;
-        (known.items, known.entries) = (run_scan.items, entries.into_iter().flatten().collect());
-        let ids =
-            known.items.iter().map(|it| it.item.id_prefix).chain(known.entries.iter().map(|it| it.item.id_prefix));
-        known.superseded.extend(ids.filter(|id| corrections.get_status(*id) != CorrectionStatus::Uncorrected));
+        let mut pruners = Pruner::create_all(&run_query, &surveys);
+        pruners.retain(|pruner| hiding_kinds.contains(&pruner.kind));
+        let essentials = threads.map_pruners(&mut pruners, |pruner| pruner.select_essentials(&threads))?;
+        let mut entries = self.select_newest(&threads, &surveys)?;
+        entries.extend(essentials.into_iter().flat_map(|essentials| essentials.items));
+        self.collect_selection(run_scan.items, entries, summaries, &corrections)
+    }
+
+    /// Returns the entries that decide `cells`, if the request includes it.
+    pub fn select_newest<'a>(
+        self,
+        threads: &RunThreads<'a, '_>,
+        surveys: &'a [RunSurvey<'a>],
+    ) -> Result<Vec<SelectedItem>, StoreError> {
+        if !self.include.contains(&Include::Cells) {
+            return Ok(Vec::new());
+        }
+        let mut pruners = Pruner::create_all(threads.run_query, surveys);
+        Ok(threads.map_pruners(&mut pruners, |pruner| pruner.select_newest(threads))?.into_iter().flatten().collect())
+    }
+
+    /// `items` are those of a [`RunScan`], and `summaries` its listable matches that are not held. `entries` include those of
+    /// [`Self::select_newest`], and the essential ones of the kinds of `summaries`. They may repeat.
+    pub fn collect_selection(
+        self,
+        items: Vec<ScannedItem>,
+        entries: Vec<SelectedItem>,
+        summaries: Vec<Summary>,
+        corrections: &CorrectionGraph,
+    ) -> ApiResult<KnownObservations> {
+        if items.len() > MAX_ITEM_COUNT {
+            return Err(refuse_items());
+        }
+        let id_prefixes: HashSet<_> = items.iter().map(|scanned| scanned.item.id_prefix).collect();
+        let ids = id_prefixes.iter().copied().chain(entries.iter().map(|selected| selected.item.id_prefix));
+        let superseded = ids.filter(|id| corrections.get_status(*id) != CorrectionStatus::Uncorrected).collect();
+        let mut known = KnownObservations { items, entries, summaries: Vec::new(), superseded };
+        self.add_summaries(&mut known, summaries, id_prefixes)?;
         Ok(known)
     }
 }

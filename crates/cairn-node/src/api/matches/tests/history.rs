@@ -75,8 +75,7 @@ pub struct Mix {
 
 pub struct History {
     pub mix: Mix,
-    /// See [`PruningLimits::min_compacted_count`].
-    pub min_compacted_count: usize,
+    pub pruning_limits: PruningLimits,
     pub rng: StdRng,
     pub fleet: Fleet,
     pub store: Store,
@@ -92,6 +91,11 @@ pub struct History {
 
 impl History {
     pub fn new(seed: u64) -> Self {
+        Self::with_role(seed, Role::Station)
+    }
+
+    /// The node [`STATION`] has `role`. The observations do not depend on it.
+    pub fn with_role(seed: u64, role: Role) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let create_member = |name, role| Member { name, role, is_revoked: false };
         let robots = (0..ROBOT_COUNT).map(|index| create_member(format!("robot-{index}"), Role::Robot));
@@ -102,7 +106,7 @@ impl History {
         let fleet = Fleet {
             created_at: 0,
             cycle_ms: 6_000_000,
-            nodes: robots.chain([create_member("station".into(), Role::Station)]).collect(),
+            nodes: robots.chain([create_member("station".into(), role)]).collect(),
             model: ValueModel { resolution: Resolution::Ten, kinds: kinds.collect() },
             areas: Default::default(),
             retractions: Default::default(),
@@ -111,7 +115,7 @@ impl History {
             manifest_number: 0,
         };
         let directory = TempDir::new().unwrap();
-        Store::initialize(directory.path(), "station", Role::Station).unwrap();
+        Store::initialize(directory.path(), "station", role).unwrap();
         let config = StoreConfig::new(directory.path(), STATION, Arc::new(fleet.clone()), 1 << 40);
         let (lon, lat) = *[(-149.6, 68.6), (179.999, 71.0), (10.0, -45.0), (20.0, 83.0)].choose(&mut rng).unwrap();
         let span_ms = *[DAY_MS / 24, 5 * DAY_MS, 40 * DAY_MS, 900 * DAY_MS].choose(&mut rng).unwrap();
@@ -128,7 +132,8 @@ impl History {
             store: Store::open(&config).unwrap().0,
             stored: Vec::new(),
             mix: Mix::default(),
-            min_compacted_count: PruningLimits::default().min_compacted_count,
+            // Without serial buckets, even a short history is divided into shards.
+            pruning_limits: PruningLimits { serial_buckets_per_site: [0, 2][seed as usize % 2], ..Default::default() },
             _directory: directory,
             rng,
             fleet,
@@ -138,10 +143,11 @@ impl History {
 
     pub fn with_drawn_mix(seed: u64) -> Self {
         let mut history = Self::new(seed + (1 << 32));
+        history.pruning_limits.min_compacted_count = 64;
         // Each combination of two comes once in three seeds.
         let [correction_share, wide_share, thin_line_share] = [0, 1, 2]
             .map(|index| if seed % 3 == index { 0.0 } else { *[0.02, 0.3, 0.8].choose(&mut history.rng).unwrap() });
-        Self { mix: Mix { correction_share, wide_share, thin_line_share }, min_compacted_count: 64, ..history }
+        Self { mix: Mix { correction_share, wide_share, thin_line_share }, ..history }
     }
 
     /// Without a share, it draws no random number.
@@ -288,14 +294,24 @@ impl History {
 
     /// Stores one payload of robot 0, and returns its index in `stored`.
     pub fn add_payload(&mut self, metadata: Metadata, size_bytes: usize) -> usize {
-        let (index, (sender, results)) = (self.stored.len(), mpsc::channel());
-        let alias = Alias { stream: StreamId::new(NodeId(0), 1), sequence: index as u32 };
-        let envelope =
-            Envelope::sign(&Header::for_payload(metadata, &vec![0; size_bytes]), alias, &AcceptingSigner).unwrap();
-        write_payload(&self.store, &envelope, sender);
-        self.stored.push(Stored { envelope, is_held: true });
+        self.add_payload_batch([metadata], size_bytes);
+        self.stored.len() - 1
+    }
+
+    /// As [`Self::add_payload`] for each of `batch`. Returns their aliases.
+    pub fn add_payload_batch(&mut self, batch: impl IntoIterator<Item = Metadata>, size_bytes: usize) -> AliasSet {
+        let (mut aliases, (sender, results)) = (AliasSet::new(), mpsc::channel());
+        for metadata in batch {
+            let alias = Alias { stream: StreamId::new(NodeId(0), 1), sequence: self.stored.len() as u32 };
+            let envelope =
+                Envelope::sign(&Header::for_payload(metadata, &vec![0; size_bytes]), alias, &AcceptingSigner).unwrap();
+            write_payload(&self.store, &envelope, sender.clone());
+            self.stored.push(Stored { envelope, is_held: true });
+            aliases.insert(alias);
+        }
+        drop(sender);
         results.into_iter().for_each(Result::unwrap);
-        index
+        aliases
     }
 
     fn draw_held_aliases(&mut self, count: usize) -> AliasSet {

@@ -22,6 +22,7 @@ const MARGIN_M: f64 = 1.5;
 /// Finding a patch's open squares again takes about as long as visiting this many spans.
 const MAX_VISITED_SPAN_COUNT: u32 = 48;
 
+#[derive(Clone)]
 struct Patch {
     /// By row and column. The depth of a square outside the ground is infinite.
     depths: [[f32; PATCH_WIDTH]; PATCH_WIDTH],
@@ -92,6 +93,7 @@ fn floor(number: f64) -> i32 {
 }
 
 /// The squares of one ground.
+#[derive(Clone)]
 struct Grid<'a> {
     /// `None` is everywhere.
     ground: Option<&'a Shape>,
@@ -138,6 +140,7 @@ impl Grid<'_> {
     }
 }
 
+#[derive(Clone)]
 pub struct DepthMap<'a> {
     grid: Grid<'a>,
     patches: FxHashMap<(i32, i32), Box<Patch>>,
@@ -153,6 +156,16 @@ impl<'a> DepthMap<'a> {
             grid: Grid { ground, origin, square_units, height_m },
             patches: FxHashMap::default(),
             expected_depth: f32::MAX,
+        }
+    }
+
+    /// Adds the scans of `other`, which has the same ground, origin and resolution.
+    pub fn merge(&mut self, other: Self) {
+        for (key, other) in other.patches {
+            let patch = self.patches.entry(key).or_insert_with(|| other.clone());
+            for (depth, other) in patch.depths.as_flattened_mut().iter_mut().zip(other.depths.as_flattened()) {
+                *depth = if *other > *depth { *other } else { *depth };
+            }
         }
     }
 
