@@ -45,6 +45,7 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [Overlapping the stages of a query, and a robot's memory](query-stages.md)
 - [A limited query of a long history: runs and the pruner](query-runs.md)
 - [Corrections, wide footprints and threads in a query of runs](query-links-and-wide-entries.md)
+- [The critical path of a query](query-critical-path.md)
 - [Rebuilding a station's index in the background](background-rebuild.md)
 - [Distinct kinds, exact footprints, corrections and watches](footprints.md)
 - [Headers ahead of payloads](header-exchange.md). Partly superseded by the next two.
