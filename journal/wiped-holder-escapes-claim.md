@@ -24,7 +24,7 @@ B is repaired only once, for each other station, it has a state from after its o
 
 **What no design can prevent.** In run 1, A dies, B and C run on, and later B is wiped. Robots must keep passing. In run 2, the same happens, but C is cut off from B for the time that B is down in run 1.
 Meanwhile A returns, saves a hazard with B and dies, and B is wiped. A and B must save, because for all they know C is dead. C and B's new disk then have the same bytes and messages in both runs, and so make the same claim.
-So the limit is a station that returns and fails again without C hearing of it from anybody. The fix leaves only that, and the seconds until a state reports a return.
+So the limit is a station that returns and fails again without C hearing of it from anybody. The fix was meant to leave only that, but [a fleet's first seconds](first-start-looks-like-separation.md) looked the same.
 
 ## A new holder
 

@@ -104,6 +104,16 @@ pub struct HorizonLimits {
     pub max_history_wait_ms: i64,
 }
 
+/// What another station's counted states from after this one's start account for, in ascending order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum LaterState {
+    None,
+    /// All that its author still holds after a loss.
+    AfterLoss,
+    /// All that its author has saved.
+    WithoutLoss,
+}
+
 struct Peer {
     /// Oldest first.
     waiting: VecDeque<WaitingState>,
@@ -119,11 +129,11 @@ struct Peer {
     /// The same, or the peer's own confirmed loss if that is more; and since when that has been below [`HeaderLoss::All`].
     unrepaired: HeaderLoss,
     repaired_at: Timestamp,
-    /// Of its newest state.
+    /// Of its newest state, with a loss or without.
+    heard_until: Timestamp,
     has_loss: bool,
     is_connected: bool,
-    /// Whether a state that was signed after this station's start has counted.
-    has_later_state: bool,
+    later_state: LaterState,
 }
 
 impl Default for Peer {
@@ -139,9 +149,10 @@ impl Default for Peer {
             uncompared,
             unrepaired,
             repaired_at: 0,
+            heard_until: Timestamp::MIN,
             has_loss: false,
             is_connected: false,
-            has_later_state: false,
+            later_state: LaterState::None,
         }
     }
 }
@@ -207,6 +218,7 @@ impl Horizons {
         self.record_loss(station, state.confirmed_loss);
         let peer = self.peers.entry(station).or_default();
         (peer.has_loss, peer.is_connected) = (state.loss == HeaderLoss::All, state.is_connected);
+        peer.heard_until = peer.heard_until.max(state.horizon.until);
         let Peer { waiting, progressed_at, newest, .. } = peer;
         if state.loss < HeaderLoss::All {
             *newest = state.horizon.max(*newest);
@@ -258,7 +270,13 @@ impl Horizons {
                 }
                 let lacking = if state.lacks_history() { HeaderLoss::History } else { HeaderLoss::None };
                 let lag_ms = state.scope.signed_at.saturating_sub(state.scope.covered_at);
-                peer.has_later_state |= state.horizon.state_at.saturating_add(lag_ms) >= self.started_at;
+                if state.horizon.state_at.saturating_add(lag_ms) >= self.started_at {
+                    peer.later_state = peer.later_state.max(match (state.loss, state.has_unindexed_packs) {
+                        (HeaderLoss::All, true) => LaterState::None,
+                        (HeaderLoss::All, false) => LaterState::AfterLoss,
+                        _ => LaterState::WithoutLoss,
+                    });
+                }
                 if state.horizon.until >= self.started_at {
                     self.has_compared = true;
                     peer.uncompared =
@@ -280,19 +298,36 @@ impl Horizons {
         whole_states
     }
 
-    /// Returns the stations without a loss that this one hears. The end of a terrestrial route counts at once.
+    /// Returns the stations that this one hears. The end of a terrestrial route counts at once.
     pub fn list_heard(&self, is_connected: impl Fn(NodeId) -> bool, limits: HorizonLimits) -> PerStation<NodeId> {
         let is_heard = |(station, peer): &(&NodeId, &Peer)| {
-            !peer.has_loss && (is_connected(**station) || (!peer.is_connected && peer.is_running(limits)))
+            is_connected(**station) || (!peer.is_connected && peer.heard_until >= limits.now - limits.grace_ms)
         };
         self.peers.iter().filter(is_heard).map(|(station, _)| *station).collect()
     }
 
+    /// Returns the stations whose [`HeardSet`]s no present state replaces: those that are not `heard`, or have a loss.
+    pub fn list_relayed(&self, heard: &[NodeId]) -> PerStation<NodeId> {
+        let relayed = self.peers.iter().filter(|(station, peer)| peer.has_loss || !heard.contains(station));
+        relayed.map(|(station, _)| *station).collect()
+    }
+
     /// Defers every repair of the station `own` while it lacks the headers of a *partner*: a station with which it may have
-    /// saved hazards that no third has.
-    pub fn check_partners(&mut self, own: NodeId, counted: &CountedStates, now: Timestamp) {
-        self.awaits_partner =
-            self.peers.iter().any(|(station, peer)| !peer.has_later_state && !counted.are_separated(own, *station));
+    /// saved hazards that no third has. What a partner has lost too may be in this station's unindexed packs.
+    /// `hold_sole_copy` returns whether receipts show such a hazard on one of the given stations, whatever their sets say.
+    pub fn check_partners(
+        &mut self,
+        own: NodeId,
+        has_unindexed_packs: bool,
+        counted: &CountedStates,
+        hold_sole_copy: impl FnOnce(&[NodeId]) -> bool,
+        now: Timestamp,
+    ) {
+        let required = if has_unindexed_packs { LaterState::WithoutLoss } else { LaterState::AfterLoss };
+        let uncounted = self.peers.iter().filter(|(_, peer)| peer.later_state < required);
+        let uncounted = PerStation::from_iter(uncounted.map(|(station, _)| *station));
+        self.awaits_partner = uncounted.iter().any(|station| !counted.are_separated(own, *station))
+            || (!uncounted.is_empty() && hold_sole_copy(&uncounted));
         if self.awaits_partner {
             self.reopen_repairs(now);
         }

@@ -18,6 +18,7 @@ use cairn_model::completeness::ClaimBounds;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::plan::Contact;
 use cairn_model::record::{Record, RecordKind};
+use cairn_model::sequence_set::SequenceSet;
 use prost::Message as _;
 
 use self::receipts::ReceiptStates;
@@ -62,8 +63,9 @@ pub struct StateExchange {
     /// streams, and what the table has deleted, which the claims already exclude.
     excused: AliasSet,
     published_losses: Option<(HeaderLoss, HeaderLoss)>,
-    /// See [`StationState::heard_stations`].
+    /// See [`StationState::heard_stations`] and [`StationState::relayed_sets`].
     published_heard: PerStation<NodeId>,
+    published_relayed: PerStation<NodeId>,
     receipt_states: ReceiptStates,
     receipt_timer: Timer,
     period_ms: i64,
@@ -94,6 +96,19 @@ fn collect_listed(services: &Services) -> Option<AliasSet> {
         }
     }
     listed
+}
+
+/// Returns whether this station waits for a payload whose header it lacks, and that only `stations` have receipted.
+fn awaits_sole_copy(archive: &Archive, services: &Services, stations: &[NodeId]) -> bool {
+    let mut awaited = archive.awaited_payloads().clone();
+    services.headers.remove_known(&mut awaited);
+    awaited.iter_streams().any(|(stream, sequences)| {
+        let [receipted, receipted_elsewhere] = [true, false].map(|is_listed| {
+            let receipts = services.ledger.iter_receipts(stream, |station| stations.contains(&station) == is_listed);
+            receipts.fold(SequenceSet::new(), |all, (_, sequences)| all | sequences)
+        });
+        !sequences.is_disjoint(&(receipted - receipted_elsewhere))
+    })
 }
 
 /// Returns the time until which the plan explains that no later state of `station` than that of `state_at` has arrived. The
@@ -139,6 +154,7 @@ impl StateExchange {
             excused: AliasSet::new(),
             published_losses: None,
             published_heard: PerStation::new(),
+            published_relayed: PerStation::new(),
             receipt_states: ReceiptStates::default(),
             receipt_timer: Timer::default(),
             period_ms: MIN_PERIOD_MS,
@@ -270,7 +286,13 @@ impl StateExchange {
         }
         self.update_excused(services);
         self.count_states(archive, services);
-        self.horizons.check_partners(id, archive.counted_states(), limits.now);
+        let heard = self.horizons.list_heard(|station| topology.is_connected(station), limits);
+        archive.record_heard_stations(&heard);
+        let hold_sole_copy = |stations: &[NodeId]| {
+            archive.get_header_loss() == HeaderLoss::All && awaits_sole_copy(archive, services, stations)
+        };
+        let has_unindexed_packs = archive.has_unindexed_packs();
+        self.horizons.check_partners(id, has_unindexed_packs, archive.counted_states(), hold_sole_copy, limits.now);
         let mut lost = archive.collect_lost();
         services.headers.remove_known(&mut lost);
         // Peers reveal a rollback, and the stations that an old manifest lacks.
@@ -278,8 +300,7 @@ impl StateExchange {
         let least_loss = if lost.is_empty() { HeaderLoss::None } else { HeaderLoss::History };
         if has_compared {
             let confirmed = self.horizons.confirm_repairs(limits.now, services.context.cycle_ms());
-            let uncompared =
-                if archive.has_unindexed_packs() { HeaderLoss::All } else { self.horizons.get_uncompared() };
+            let uncompared = if has_unindexed_packs { HeaderLoss::All } else { self.horizons.get_uncompared() };
             archive.limit_header_loss(confirmed.min(uncompared).max(least_loss));
         }
         let loss = archive.get_header_loss().min(self.horizons.get_provisional_loss()).max(least_loss);
@@ -290,7 +311,6 @@ impl StateExchange {
         services.headers.set_claim_bounds(bounds, self.horizons.list_unheard(id, loss, limits));
         self.request_lacking(services, lost, limits);
         if has_compared && !services.links.is_empty() {
-            let heard = self.horizons.list_heard(|station| topology.is_connected(station), limits);
             self.publish_state(archive, services, loss, heard);
         }
     }
@@ -361,10 +381,11 @@ impl StateExchange {
         heard: PerStation<NodeId>,
     ) {
         let (now, confirmed_loss) = (services.context.now, archive.get_header_loss().max(loss));
+        let relayed = self.horizons.list_relayed(&heard);
         if self.published_losses.replace((loss, confirmed_loss)) != Some((loss, confirmed_loss))
-            || self.published_heard != heard
+            || (&self.published_heard, &self.published_relayed) != (&heard, &relayed)
         {
-            self.published_heard.clone_from(&heard);
+            (self.published_heard, self.published_relayed) = (heard, relayed);
             self.expedite_publication();
         }
         if !self.publication_timer.poll(now, self.interval_ms) {
@@ -377,8 +398,7 @@ impl StateExchange {
             return self.expedite_publication();
         };
         self.echoes.retain(|station, _| services.context.fleet().get_role(NodeId(*station as u16)).is_some());
-        let (id, fleet) = (services.context.id(), services.context.fleet());
-        let unheard = fleet.iter_role(Role::Station).filter(|station| *station != id && !heard.contains(station));
+        let find_heard_set = |station: &NodeId| archive.counted_states().find_heard_set(*station).cloned();
         let state = StationState {
             signed_at: now,
             clock_lead_ms: services.clock.get_comparison().map(|comparison| comparison.difference_ms.max(0) as u64),
@@ -394,9 +414,9 @@ impl StateExchange {
             old_until: holdings.old_until,
             retired_rounds,
             retired_item_count: archive.count_retired_items(),
-            manifest_number: fleet.manifest_number,
-            heard_stations: heard.iter().map(|station| station.0.into()).collect(),
-            relayed_sets: unheard.map(|station| archive.counted_states().get_heard_set(station)).collect(),
+            manifest_number: services.context.fleet().manifest_number,
+            heard_stations: self.published_heard.iter().map(|station| station.0.into()).collect(),
+            relayed_sets: self.published_relayed.iter().filter_map(find_heard_set).collect(),
         };
         let body = state.encode_to_vec();
         let min_period_ms = (services.context.cycle_ms() / PERIOD_DIVISOR).clamp(MIN_PERIOD_MS, SMALL_STATE_PERIOD_MS);

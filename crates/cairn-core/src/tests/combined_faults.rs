@@ -3,6 +3,7 @@
 mod archive_outages;
 mod disk_errors;
 mod failed_writes;
+mod header_repairs;
 mod old_backups;
 mod restored_stations;
 mod retired_receipts;

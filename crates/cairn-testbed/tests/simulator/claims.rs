@@ -35,6 +35,12 @@ fn add_passes(scenario: &mut Scenario, satellite: NodeId, peer: NodeId, offset_s
     scenario.contacts.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
 }
 
+/// Adds a satellite without passes.
+fn add_ferry(scenario: &mut Scenario) -> NodeId {
+    scenario.nodes.push(NodeRow { name: "ferry".into(), role: Role::Satellite, ..scenario.nodes[0].clone() });
+    NodeId(scenario.nodes.len() as u16 - 1)
+}
+
 /// Headers are retained for 8 cycles, or 4,800 s.
 fn build_fleet(station_count: u16, links: &[(u16, u16)], duration_s: f64) -> Scenario {
     let mut scenario = build_scenario(0, 0);
@@ -162,10 +168,13 @@ fn stations_that_have_lost_their_disks_do_not_confirm_each_other() {
     }
 }
 
-/// The first two stations save hazards that the last never gets. The first then dies, and the second returns wiped.
 fn build_lost_pair() -> Scenario {
-    let scenario = build_fleet(3, &list_ring_links(3), 9000.0);
-    let scenario = cut_link(cut_link(scenario, 2, 0, 1500.0..3100.0), 2, 1, 1500.0..3100.0);
+    add_lost_pair(build_fleet(3, &list_ring_links(3), 9000.0), 1500.0)
+}
+
+/// From `cut_s`, the first two stations save hazards that the last never gets. The first then dies, and the second returns wiped.
+fn add_lost_pair(scenario: Scenario, cut_s: f64) -> Scenario {
+    let scenario = cut_link(cut_link(scenario, 2, 0, cut_s..3100.0), 2, 1, cut_s..3100.0);
     add_fault(
         add_fault(scenario, get_station(0), 3000.0..7000.0, FaultKind::Kill),
         get_station(1),
@@ -185,6 +194,28 @@ fn wiped_station_is_not_repaired_by_one_that_was_cut_off_while_the_other_holder_
         checks.assert_results(3000.0..7000.0, false);
         checks.assert_results(8000.0..FOREVER, true);
     }
+}
+
+#[test]
+fn wiped_station_is_not_repaired_by_one_that_was_cut_off_just_after_the_first_starts() {
+    for (late_station, delay_s) in [(0, 2.5), (1, 0.1), (1, 1.5), (1, 3.5), (2, 1.5), (2, 3.5)] {
+        let scenario = build_fleet(3, &list_ring_links(3), 4500.0);
+        let scenario = add_fault(scenario, get_station(late_station), 0.0..200.0, FaultKind::Kill);
+        Checks::simulate(&add_lost_pair(scenario, 200.0 + delay_s), 0.0).assert_results(3000.0..FOREVER, false);
+    }
+}
+
+/// One satellite brings the last station a state of the second from before the first's return, and one of the first.
+#[test]
+fn wiped_station_is_not_repaired_by_one_that_heard_the_return_of_the_other_holder() {
+    let mut scenario = build_fleet(3, &[(0, 1)], 6900.0);
+    let ferry = add_ferry(&mut scenario);
+    for (station, offset_s) in [(1, 0.0), (0, 100.0), (2, 200.0)] {
+        add_passes(&mut scenario, ferry, get_station(station), offset_s);
+    }
+    scenario = add_fault(scenario, get_station(0), 1400.0..1895.0, FaultKind::Kill);
+    scenario = add_fault(cut_link(scenario, 0, 1, 1400.0..2100.0), ferry, 2100.0..3100.0, FaultKind::Kill);
+    Checks::simulate(&add_lost_pair(scenario, 0.0), 2.0 * CYCLE_S).assert_results(4500.0..FOREVER, false);
 }
 
 #[test]
@@ -235,8 +266,7 @@ fn satellite_that_restarts_between_its_passes_repeats_its_claim() {
 
 /// `scenario` has four stations. They get a satellite that meets them all, until it fails.
 fn check_claims_through_satellite(mut scenario: Scenario) {
-    let ferry = NodeId(scenario.nodes.len() as u16);
-    scenario.nodes.push(NodeRow { name: "ferry".into(), role: Role::Satellite, ..scenario.nodes[0].clone() });
+    let ferry = add_ferry(&mut scenario);
     (0..4).for_each(|index| add_passes(&mut scenario, ferry, get_station(3 - index), 140.0 * f64::from(index)));
     let checks = Checks::simulate(&add_fault(scenario, ferry, 8000.0..FOREVER, FaultKind::Kill), 2.0 * CYCLE_S);
     checks.assert_results(3000.0..8000.0, true);
@@ -344,8 +374,7 @@ fn claims_resume_after_any_restarts_and_wipes_that_follow_a_death() {
 #[test]
 fn late_state_of_a_station_whose_clock_is_ahead_does_not_count_as_recent() {
     let mut scenario = build_fleet(3, &list_ring_links(3), 7000.0);
-    let ferry = NodeId(scenario.nodes.len() as u16);
-    scenario.nodes.push(NodeRow { name: "ferry".into(), role: Role::Satellite, ..scenario.nodes[0].clone() });
+    let ferry = add_ferry(&mut scenario);
     for (period, station) in [(1500.0..1590.0, 1), (4700.0..4790.0, 2)] {
         scenario.contacts.push(build_contact(period, get_station(station), ferry, 2_000_000));
     }

@@ -17,6 +17,7 @@ use cairn_testbed::cluster::{Cluster, ClusterOptions};
 use crate::claims::{assert_no_claim, build_separated_robots, wait_for_new_claim};
 use crate::disks::damage_index;
 use crate::fleet::{AREA, EXECUTABLE, Fleet, KIND, Node, START_AT, build_scenario, sort_ids, wait_until};
+use crate::stations::{DataLoss, restart_after_loss};
 
 /// Starts the stopped `station`, whose rebuild then fails until the returned file is removed.
 async fn start_with_blocked_rebuild(station: Node<'_>) -> PathBuf {
@@ -70,6 +71,10 @@ async fn check_rebuild(fleet: Fleet, has_archive: bool) {
         }
         let answer = station.get_client().query_area(&QueryRequest::for_area(AREA)).await.unwrap();
         assert!(answer.catching_up);
+        let mut unknown_header = second_station.get_client().get_observation(&old_ids[0]).await.unwrap().header;
+        unknown_header.id = unknown_header.id.chars().rev().collect();
+        assert_eq!(station.get_client().get_observation(&unknown_header.id).await.unwrap_err().get_status(), Some(503));
+        assert_eq!(station.get_client().get_payload(&unknown_header).await.unwrap_err().get_status(), Some(503));
         for id in &old_ids {
             // A robot or satellite may have brought it again. The other station sends none.
             match station.get_client().get_observation(id).await {
@@ -201,4 +206,26 @@ async fn rebuilding_station_counts_as_unheard() {
     fleet.connect_all();
     rover.declare_intent().await;
     assert_no_claim(rover, started_at).await;
+}
+
+/// The second station has never heard of the hazards, which are now only in the unindexed records of the last.
+#[tokio::test]
+async fn rebuilding_station_and_its_wiped_partner_do_not_repair_each_other() {
+    let fleet = Fleet::start(build_separated_robots(3)).await;
+    let [scout, rover, satellite, first, second, last] = fleet.get_nodes();
+    wait_for_new_claim(&fleet, last, &[]).await;
+    fleet.isolate_node(second);
+    fleet.isolate_node(satellite);
+    let ids = scout.put_captures(0..5).await;
+    scout.wait_for_state(&ids, State::Saved).await;
+    [scout, first, last].iter().for_each(|node| node.kill());
+    let killed_at = fleet.get_time();
+    restart_after_loss(first, DataLoss::Wipe).await;
+    mark_index_damaged(last);
+    let obstacle = start_with_blocked_rebuild(last).await;
+    fleet.connect_all();
+    rover.declare_intent().await;
+    assert_no_claim(rover, killed_at).await;
+    fs::remove_file(obstacle).unwrap();
+    wait_for_new_claim(&fleet, rover, &ids).await;
 }

@@ -2,21 +2,35 @@
 //!
 //! Two stations that hear each other can save a hazard that no third has. If one of them then loses its disk, only the other
 //! can repair it. If either had stopped hearing the other, a station with the headers of that state has what they saved.
-//! See journal/wiped-holder-escapes-claim.md.
+//! Only a counted state shows that, and only until this station hears both again. See journal/wiped-holder-escapes-claim.md
+//! and journal/first-start-looks-like-separation.md.
 
 use cairn_model::Timestamp;
 use cairn_model::fleet::NodeId;
 
-/// The stations that `station` heard, and that had no loss, when it signed a state without a loss.
+/// The stations that `station` heard when it signed a state without a loss, and those that it may have heard since.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct HeardSet {
     #[prost(uint32, tag = "1")]
     pub station: u32,
-    /// Of the state's record. 0: the station is not known to have run.
+    /// Of the state's record.
     #[prost(uint64, tag = "2")]
     pub version: u64,
     #[prost(uint32, repeated, tag = "3")]
     pub heard_stations: Vec<u32>,
+}
+
+impl HeardSet {
+    /// Returns whether the set has changed.
+    fn insert_stations(&mut self, stations: impl Iterator<Item = u32>) -> bool {
+        let previous_count = self.heard_stations.len();
+        for station in stations {
+            if station != self.station && !self.heard_stations.contains(&station) {
+                self.heard_stations.push(station);
+            }
+        }
+        self.heard_stations.len() > previous_count
+    }
 }
 
 /// Which payloads of its author a state accounts for. The times are by the author's clock.
@@ -61,15 +75,27 @@ impl CountedStates {
         };
         // A station's own states arrive in order, also if a restart under a corrected clock has lowered their versions.
         if scope.is_none() && heard_set.version <= entry.heard_set.version {
-            return false;
+            return heard_set.version == entry.heard_set.version
+                && entry.heard_set.insert_stations(heard_set.heard_stations.iter().copied());
         }
         entry.scope = scope.or(entry.scope);
         std::mem::replace(&mut entry.heard_set, heard_set.clone()).heard_stations != heard_set.heard_stations
     }
 
-    pub fn get_heard_set(&self, station: NodeId) -> HeardSet {
-        let empty = || HeardSet { station: station.0.into(), ..HeardSet::default() };
-        self.find_entry(station).map_or_else(empty, |entry| entry.heard_set.clone())
+    /// Notes that `stations` run at the same time, and so may be about to hear each other. Returns whether a set has changed.
+    pub fn join_stations(&mut self, stations: &[NodeId]) -> bool {
+        let iter_indexes = || stations.iter().map(|station| u32::from(station.0));
+        let mut has_changed = false;
+        for Entry { heard_set, .. } in &mut self.entries {
+            if iter_indexes().any(|index| index == heard_set.station) {
+                has_changed |= heard_set.insert_stations(iter_indexes());
+            }
+        }
+        has_changed
+    }
+
+    pub fn find_heard_set(&self, station: NodeId) -> Option<&HeardSet> {
+        self.find_entry(station).map(|entry| &entry.heard_set)
     }
 
     /// Returns whether one of the two stations is known not to have heard the other.

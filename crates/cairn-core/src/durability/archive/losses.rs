@@ -4,7 +4,7 @@
 
 use cairn_model::alias::AliasSet;
 use cairn_model::claim::PeerSummary;
-use cairn_model::fleet::Role;
+use cairn_model::fleet::{NodeId, Role};
 
 use super::header_loss::{HeaderLoss, HeaderRepair};
 use super::{Archive, ArchiveChange, CountedStates, HeardSet, StateScope};
@@ -54,11 +54,23 @@ impl Archive {
         }
     }
 
+    /// See [`CountedStates::join_stations`].
+    pub fn record_heard_stations(&mut self, stations: &[NodeId]) {
+        if self.counted_states.join_stations(stations) {
+            self.changes.push(ArchiveChange::CommitNeeded);
+        }
+    }
+
     /// Returns the payloads that the station is known to have lost, and still waits for.
     pub fn collect_lost(&mut self) -> AliasSet {
         self.lost.insert_all(self.incarnations.get_lost());
         self.lost = self.lost.intersection(self.missing.get_awaited());
         self.lost.clone()
+    }
+
+    /// Returns [`Self::collect_lost`], and the other payloads that the station waits for.
+    pub fn awaited_payloads(&self) -> &AliasSet {
+        self.missing.get_awaited()
     }
 
     /// Returns those of `aliases` that retired streams hold, and whether that is all. If not, it schedules lookups.

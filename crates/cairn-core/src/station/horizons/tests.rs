@@ -37,7 +37,7 @@ fn repair_lasts_beside_a_partner_whose_states_lag_behind_the_start() {
     for (station, lag_ms, expected) in [(PEERS[0], 0, HeaderLoss::All), (PEERS[1], 60_000, HeaderLoss::None)] {
         horizons.add_state(station, create_state(station, lag_ms), NOW);
         horizons.count_states(|_| true, 0, NOW);
-        horizons.check_partners(OWN, &CountedStates::default(), NOW);
+        horizons.check_partners(OWN, false, &CountedStates::default(), |_| false, NOW);
         assert_eq!(horizons.get_provisional_loss(), expected);
     }
 }

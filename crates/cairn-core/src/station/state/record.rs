@@ -52,9 +52,10 @@ pub struct StationState {
     /// The state counts only under this manifest or a later one, which lists every station that the author knows of.
     #[prost(uint64, tag = "15")]
     pub manifest_number: u64,
-    /// The other stations whose [`HeardSet`]s the author does not relay, because it hears them and they have no loss.
+    /// The other stations that the author hears. Those with a loss count, because they sign receipts too.
     #[prost(uint32, repeated, tag = "16")]
     pub heard_stations: Vec<u32>,
+    /// The sets that the author has of the stations that it does not hear, or that have a loss.
     #[prost(message, repeated, tag = "17")]
     pub relayed_sets: Vec<HeardSet>,
 }
