@@ -163,22 +163,31 @@ async fn listing_cursor_skips_nothing_or_is_refused() {
         node.wait_for_status("has caught up", |status| !status.catching_up).await;
         node.get_client().list_observations(&ListParameters { cursor: cursor.cloned(), ..Default::default() }).await
     };
-    let read_cursor = async || list_after(station, None).await.unwrap().resume_cursor;
+    // A station catches up anew whenever a peer brings another record of its lost disk, so it can follow the status with 503.
+    let list_after_loss = async |cursor: Option<&String>| {
+        for _ in fleet.iter_nodes().skip(1) {
+            match list_after(station, cursor).await {
+                Err(error) if error.get_status() == Some(503) => {}
+                result => return result,
+            }
+        }
+        list_after(station, cursor).await
+    };
     station.wait_until_stored(&robot.put_captures(0..2).await).await;
     station.save_snapshot(SNAPSHOT).unwrap();
-    let cursor = read_cursor().await;
+    let cursor = list_after(station, None).await.unwrap().resume_cursor;
     assert_eq!(list_after(second_station, Some(&cursor)).await.unwrap_err().get_status(), Some(410));
 
     restart_after_loss(station, DataLoss::Rollback).await;
     let ids = robot.put_captures(2..3).await;
     station.wait_until_stored(&ids).await;
-    let page = list_after(station, Some(&cursor)).await.unwrap();
+    let page = list_after_loss(Some(&cursor)).await.unwrap();
     assert!(page.features.iter().map(|feature| &feature.id).eq(&ids));
 
     damage_index(station);
     station.start().await.unwrap();
-    assert_eq!(list_after(station, Some(&page.resume_cursor)).await.unwrap_err().get_status(), Some(410));
-    let cursor = read_cursor().await;
+    assert_eq!(list_after_loss(Some(&page.resume_cursor)).await.unwrap_err().get_status(), Some(410));
+    let cursor = list_after_loss(None).await.unwrap().resume_cursor;
     restart_after_loss(station, DataLoss::Wipe).await;
-    assert_eq!(list_after(station, Some(&cursor)).await.unwrap_err().get_status(), Some(410));
+    assert_eq!(list_after_loss(Some(&cursor)).await.unwrap_err().get_status(), Some(410));
 }
