@@ -260,6 +260,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A robot whose disk other files had filled raised no alert](filled-disk-raises-no-alert.md)
 - [A station's worthless offer displaced a better load](first-offer-displaces-better-load.md)
 - [On the slowest links, the first payload could lose a race against bulk messages](first-payload-waits-behind-bulk-packet.md)
+- [A station that was cut off at a fleet's start repaired a lost holder](first-start-looks-like-separation.md)
 - [Brief outages voided all receipts, and kept a station from signing](flapping-archive-stops-receipts.md)
 - [A file server's own directory kept a station catching up](foreign-entry-prolongs-catching-up.md)
 - [Text after a semicolon in an export became a formula](formula-after-semicolon.md)
