@@ -62,3 +62,5 @@ By a model that wrote none of these changes. A verdict rests on reading unless i
 | 81c92629: each case has its own mount namespace. | Yes. Only the isolation changed. |
 | 92b0d79f: two fault tests isolate nodes before their first pass. | Yes. The assertions are the same, and the rover still meets the satellite both before and after the save. |
 | 56d4c255: the simulator stops a later connection on a beam at its contact's volume. | **Looser, and right** after a restart: the satellite cannot know what it had spent, and the emulator drops the same bytes. It also hides overspending after a mere reconnection. First connections are judged as before. |
+| f72606dd: two dashboard tests measure a shape again if a refresh has replaced it. | Yes. The limits are the same. |
+| 38736d59: after a loss, the cursor test repeats a listing that gets 503, once per peer. | Looser, and right: a station may catch up again at any news of its loss. What a cursor must return is unchanged. |

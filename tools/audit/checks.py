@@ -7,7 +7,7 @@ from datetime import datetime
 
 from .history import History
 from .record import DISK_FAULTS, INDEX_LOSS, LINK_FAULTS, NO_RESPONSE, STOP_FAULTS, Exchange, Json
-from .scenario import CYCLE_S, INTENT_EXPIRY_S, PIN_DURATION_S, ROBOTS, SATELLITES, SPEED, STATIONS
+from .scenario import CYCLE_S, INTENT_EXPIRY_S, LARGE_PAYLOAD_BYTES, PIN_DURATION_S, ROBOTS, SATELLITES, SPEED, STATIONS
 
 Verdicts = Iterator[tuple[bool, object]]
 """Whether the promise was kept, and the evidence to print if it was not."""
@@ -154,9 +154,18 @@ def check_pinned_payloads(history: History) -> Verdicts:
             yield fetch.status == 200, fetch
 
 
+def is_full_of_custody(status: Json) -> bool:
+    """Returns whether a node would lack the space for the largest payload even without its cache."""
+    storage = status["storage"]
+    return bool(storage["custody_bytes"] + storage["partial_bytes"] + LARGE_PAYLOAD_BYTES > storage["capacity_bytes"])
+
+
 def check_first_payload(history: History) -> Verdicts:
-    """If a robot captured something after its previous pass, the satellite lists one of its uploads within 20 s."""
-    pages = history.record.select_exchanges("list")
+    """If a robot captured something after its previous pass, the satellite lists one of its uploads within 20 s.
+
+    After the losses of two stations, possible last copies can fill a satellite, which must then refuse uploads.
+    """
+    pages, statuses = history.record.select_exchanges("list"), history.record.select_exchanges("status")
     previous_end_s: dict[str, float] = defaultdict(float)
     for contact in history.record.contacts:
         satellite, robot, deadline_s = contact.node_a, contact.node_b, contact.start_s + FIRST_PAYLOAD_TIMEOUT_S
@@ -170,11 +179,16 @@ def check_first_payload(history: History) -> Verdicts:
             history.list_faults(node, gap_start_s, deadline_s, STOP_FAULTS + LINK_FAULTS) for node in (satellite, robot)
         ):
             continue
+        are_full = {
+            is_full_of_custody(reply.response)
+            for reply in statuses
+            if reply.node == satellite and reply.status == 200 and contact.start_s < reply.end_s < deadline_s
+        }
         for page in pages:
             if page.node == satellite and page.status == 200 and page.end_s > contact.start_s:
                 has_upload = any(header["source"] == robot for header in page.response["headers"])
                 if has_upload or page.start_s > deadline_s:
-                    yield has_upload, contact
+                    yield has_upload or are_full == {True}, contact
                     break
 
 

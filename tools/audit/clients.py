@@ -123,8 +123,8 @@ class Clients:
 
     def put_observations(self, robot: str, random: Random) -> None:
         for index, time_s in enumerate(self.iterate_until(LOAD_END_S, 4), start=1):
-            # The large size exceeds an eighth of a pass, so it travels in ranges.
-            payload = random.randbytes(900_000 if random.random() < 0.015 else random.randint(2_000, 100_000))
+            size_bytes = scenario.LARGE_PAYLOAD_BYTES if random.random() < 0.015 else random.randint(2_000, 100_000)
+            payload = random.randbytes(size_bytes)
             header = describe_payload(payload) | {
                 "source": robot,
                 "kind": random.choice(list(scenario.KINDS)),
@@ -221,6 +221,10 @@ class Clients:
         for _time_s in self.iterate_until(END_S, 20):
             self.send_request(station, "list_partial", "GET /v1/observations?partial=true&limit=10000")
 
+    def poll_status(self, satellite: str, _: Random) -> None:
+        for _time_s in self.iterate_until(END_S, 5):
+            self.send_request(satellite, "status", "GET /v1/status")
+
     def maintain_budget(self, robot: str, _: Random) -> None:
         for _time_s in self.iterate_until(END_S, 4):
             budget = self.send_request(robot, "get_budget", "GET /v1/download-budget")
@@ -285,6 +289,7 @@ class Clients:
             (self.follow_listing, [scenario.BUDGET_ROBOT, *SATELLITES, *STATIONS]),
             (self.survey_areas, NODES),
             (self.list_partially, STATIONS),
+            (self.poll_status, SATELLITES),
             (self.maintain_budget, [scenario.BUDGET_ROBOT]),
             (self.sample_archive, STATIONS),
         ]
