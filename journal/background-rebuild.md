@@ -66,7 +66,8 @@ A review with real processes found these after the tests had passed.
   check passed without ten saved hazards. The interim station now counts as wiped. That alone did not help: it must also forget which states it had counted, or a third station seems to repair it. Our test had cut it off from every station, which stops claims for another reason.
 - **A good copy freed for a corrupt one.** The merge preferred the old record of a payload that had arrived again. That was right until the hints let the builder list a record unread.
 - `cairn archive verify` found no damage in an interim index's empty list of packs.
-- A second damage counted a duplicate's bytes as missing. A repair in mid-rebuild can still give that false warning.
+- A second damage counted a duplicate's bytes as missing. So did a repair in mid-rebuild, until the rebuild before a start counted a station's second records too, as the builder does.
+  `a_repair_in_mid_rebuild_reports_only_records_that_are_missing` showed the false `records-missing`, and checks that a zeroed record beside a duplicate still warns.
 
 By reading, we also found that the salvage looked up the payload of each header before the start, a random page for each of millions. It now reads `alias_words`.
 

@@ -188,7 +188,7 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
         }
         result => (result?, None),
     };
-    let Recovered { index, allocator, partials, retained, unreadable, missing_count, state } = recovered;
+    let Recovered { index, allocator, partials, retained, unreadable, missing_count, state, .. } = recovered;
     records.segments.finish_recovery();
     directory.quarantine.read_summary();
     let zero_fill = ZeroFill::new(config.get_reserve_share_bytes() / 2);
@@ -228,6 +228,8 @@ struct Recovered {
     /// The id prefixes of the indexed sole copies whose heads gave a media error.
     unreadable: BTreeMap<Alias, u64>,
     missing_count: usize,
+    /// The footprint of the whole records that were freed because the index has another of their alias.
+    duplicate_bytes: u64,
     state: RestoredState,
 }
 
@@ -349,7 +351,10 @@ impl<'a> Recovery<'a> {
             return self.reclaim_gaps(end_address, 0);
         }
         let recovered = self.reclaim_gaps(0, u64::MAX)?;
-        let missing_bytes = expected_bytes.unwrap_or(0).saturating_sub(recovered.state.held_allocated_bytes);
+        // A station's interim index counts the second record of an alias in `expected_bytes` too.
+        let duplicate_bytes = if directory.profile.is_archive { recovered.duplicate_bytes } else { 0 };
+        let found_bytes = recovered.state.held_allocated_bytes + duplicate_bytes;
+        let missing_bytes = expected_bytes.unwrap_or(0).saturating_sub(found_bytes);
         report_missing_bytes(directory, missing_bytes, salvage.is_complete)?;
         Ok(Recovered { missing_count: salvage.missing_count.max((missing_bytes > 0).into()) as usize, ..recovered })
     }
@@ -389,9 +394,12 @@ impl<'a> Recovery<'a> {
     fn reclaim_gaps(mut self, start_address: u64, suspect_end: u64) -> Result<Recovered> {
         let records = self.records;
         let mut gaps = find_gaps(&self.index.connection, records, start_address)?;
-        let mut unreadable_addresses = Vec::new();
+        let (mut unreadable_addresses, mut duplicate_bytes) = (Vec::new(), 0);
         for _ in 0..ADOPTION_PASS_COUNT {
-            if self.adopt_whole_records(&gaps, &mut unreadable_addresses)? > 0 {
+            let indexed_bytes = self.sum_whole_bytes()?;
+            let found_bytes = self.adopt_whole_records(&gaps, &mut unreadable_addresses)?;
+            duplicate_bytes = (indexed_bytes + found_bytes).saturating_sub(self.sum_whole_bytes()?);
+            if found_bytes > 0 {
                 gaps = find_gaps(&self.index.connection, records, start_address)?;
             }
         }
@@ -414,8 +422,8 @@ impl<'a> Recovery<'a> {
         retained.retain(|range| !replaced.contains(range));
         // A record that is wholly in a missing file takes no space.
         retained.retain(|range| !matches!(records.segments.find_data(range.addresses.clone()), Ok(None)));
-        let unreadable = BTreeMap::new();
-        Ok(Recovered { index: self.index, allocator, partials, retained, unreadable, missing_count: 0, state })
+        let (index, unreadable) = (self.index, BTreeMap::new());
+        Ok(Recovered { index, allocator, partials, retained, unreadable, missing_count: 0, duplicate_bytes, state })
     }
 
     /// Returns the damaged ranges that reach into a missing or truncated file, and apart from them those whose payloads
@@ -460,14 +468,16 @@ impl<'a> Recovery<'a> {
         Ok(allocator)
     }
 
-    /// Returns the number of whole records in `gaps`. Adds where a media error may have hidden one to `unreadable`.
-    fn adopt_whole_records(&mut self, gaps: &Gaps, unreadable: &mut Vec<Range<u64>>) -> Result<usize> {
-        let (records, mut batch, mut found_count) = (self.records.bypass_cache(u64::MAX), Vec::new(), 0);
+    /// Returns the footprint of the whole records in `gaps`. Adds where a media error may have hidden one to `unreadable`.
+    fn adopt_whole_records(&mut self, gaps: &Gaps, unreadable: &mut Vec<Range<u64>>) -> Result<u64> {
+        let (records, mut batch) = (self.records.bypass_cache(u64::MAX), Vec::new());
+        let (mut found_count, mut found_bytes) = (0, 0);
         for mut gap in gaps.ranges.iter().cloned() {
             while let Some(head) = records.find_whole_record(gap.clone(), unreadable)? {
                 gap.start = self.records.get_range(&head.location).end;
-                batch.push(Adoption { head, chunks: None });
                 found_count += 1;
+                found_bytes += get_allocated_bytes(head.location.size_bytes);
+                batch.push(Adoption { head, chunks: None });
                 if batch.len() == if self.is_disk_full { FULL_DISK_BATCH_COUNT } else { ADOPTION_BATCH_COUNT } {
                     self.adopt_records(std::mem::take(&mut batch))?;
                     self.empty_log_if_full()?;
@@ -478,7 +488,7 @@ impl<'a> Recovery<'a> {
             self.adopt_records(batch)?;
             tracing::info!(found_count, "found whole records that the index lacked");
         }
-        Ok(found_count)
+        Ok(found_bytes)
     }
 
     /// Returns the locations of the partial payloads that whole records have replaced. They have tombstones.

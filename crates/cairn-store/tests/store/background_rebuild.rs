@@ -47,6 +47,12 @@ fn mark_index_damaged(disk: &Disk) {
     file.write_all_at(&i64::MAX.to_be_bytes(), 0).unwrap();
 }
 
+fn zero_first_record(disk: &Disk) {
+    let mut bytes = fs::read(disk.path().join(SEGMENT)).unwrap();
+    bytes[..(SIZE_BYTES + 400).next_multiple_of(512) as usize].fill(0);
+    write_sparse_file(&disk.path().join(SEGMENT), &bytes);
+}
+
 /// Opens the store until it has a complete index.
 fn finish_rebuild(disk: &Disk) -> (Store, RestoredState) {
     let (store, state) = disk.restore_store();
@@ -339,6 +345,26 @@ fn damage_to_either_index_during_a_rebuild_loses_nothing() {
 }
 
 #[test]
+fn a_repair_in_mid_rebuild_reports_only_records_that_are_missing() {
+    for (is_interim_lost, is_zeroed) in [(false, false), (true, false), (true, true)] {
+        let disk = fill_disk();
+        delete_index(&disk);
+        // The interim index lacks sample 1, so it gets a second record.
+        receive_sample(&disk.open_store(), &create_sample(1)).unwrap();
+        if is_interim_lost {
+            delete_index(&disk);
+        }
+        if is_zeroed {
+            zero_first_record(&disk);
+        }
+        let report = repair_directory(&disk.config, false).unwrap();
+        let has_problem = report.problems.iter().any(|problem| problem.contains("had no intact record"));
+        let actual = (has_problem, report.damage.quarantine.may_lack_records);
+        assert_eq!(actual, (is_zeroed, is_zeroed), "is_interim_lost {is_interim_lost}");
+    }
+}
+
+#[test]
 fn the_opening_after_three_failed_merges_rebuilds_the_index_itself() {
     let disk = fill_disk();
     mark_index_damaged(&disk);
@@ -380,9 +406,7 @@ fn an_interim_index_never_passes_as_whole() {
         let expected_bytes = capacity_bytes - held_bytes - get_allocated_bytes(SIZE_BYTES);
         assert_eq!(disk.open_store().measure_capacity().capacity_bytes, expected_bytes);
     }
-    let mut bytes = fs::read(disk.path().join(SEGMENT)).unwrap();
-    bytes[..(SIZE_BYTES + 400).next_multiple_of(512) as usize].fill(0);
-    write_sparse_file(&disk.path().join(SEGMENT), &bytes);
+    zero_first_record(&disk);
     let (store, state) = finish_rebuild(&disk);
     assert_eq!((state.held, store.get_missing_record_count()), (create_set([1, 2, 4]), 1));
     assert!(store.read_damage_report().unwrap().quarantine.may_lack_records);
