@@ -85,10 +85,30 @@ Harmless from the start were: no contacts, the slowest and fastest values that t
 No answer under the new manifest had a claim and lacked a hazard, a watch ended equal to a query, and both stations held every payload.
 The manual's steps also worked from a directory of before the first delegation, and for the successor of a delegated fleet.
 
+## Overlapping areas
+
+A node divides every area around an observation into cells. `cairn-model/src/geometry/overlap.rs` limits them to the cost of 128 areas of the largest size. The commands refuse more, and a node leaves the excess out, so any stored manifest still opens.
+
+| Option | Why not |
+| --- | --- |
+| A limit on all areas' cells together | Areas that tile Alaska have over 100 million, so the limit would still admit a stall. |
+| A limit on the number that overlap | A hundred small corridors from one camp are harmless. |
+| The cost per square degree | What is harmless there depends on the resolution. |
+| **Each area's cost, with that of the larger ones whose bounds meet its own** | Chosen. With the largest first, a region is not charged for the valleys in it. |
+
+With real processes, 0.4.0 signed 15,000 areas of about 750,000 cells around a robot's one observation, and the robot then met a satellite. One run each, at a load average of about 150:
+
+| Robot | First upload | Slowest status | CPU | Memory |
+| --- | --- | --- | --- | --- |
+| 0e2c4a62, release build | None in 60 s | Over 60 s | 53 s, when stopped | 856 MB and rising |
+| With the limit, dev profile | 7.7 s | 4.5 s | 4.3 s | 120 MB |
+
+Beyond the limit, a node of 0.4.0 numbers the areas differently, as it does beside an oversized one. A node warns of the excess only when a manifest arrives, because a start reads its bundle before it logs.
+
 ## Limits
 
 Until the replacement arrives, a thief can hide hazards, and can sign content that is large or costly. 15,000 areas of 750,000 cells each around two robots blocked their drivers for over a minute after each start, at 500 MB and rising, when we stopped them.
-The stations took the replacement, and the robots took it at once from a new `manifest.records`. A limit on overlap would fix that, but must hold for existing fleets, and was not built. A node whose disk and `received.records` are both lost trusts the key of its bundle until its next link.
+The stations took the replacement, and the robots took it at once from a new `manifest.records`. A [limit on overlap](#overlapping-areas) now bounds that. A node whose disk and `received.records` are both lost trusts the key of its bundle until its next link.
 A backup from an earlier generation signs lower numbers, so in a pull its change of a value loses to any of a later generation, whichever came first.
 Keys do not expire, because no check may read a clock.
 

@@ -1,5 +1,7 @@
 //! GeoJSON polygons and lines, validated and bounded before they are divided into cells.
 
+mod overlap;
+
 use std::collections::BTreeMap;
 
 use geo::{
@@ -9,6 +11,7 @@ use geo::{
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+pub use self::overlap::find_excess_areas;
 use crate::footprint::Outline;
 use crate::grid::{EARTH_RADIUS_M, Position, Resolution};
 use crate::shape::unwrap_longitudes;
@@ -40,6 +43,8 @@ pub enum GeometryError {
     TooManyCells(u64),
     #[error("the boundary crosses about {0} cells, above the limit {MAX_BOUNDARY_CELL_COUNT}")]
     BoundaryTooLong(u64),
+    #[error("too many large areas overlap it; remove or shrink some")]
+    TooMuchOverlap,
     #[error("property \"name\" is {0:.60}, expected 1 to {MAX_AREA_NAME_BYTES} bytes without control characters")]
     InvalidName(String),
     #[error("feature {0} has the same name; names must be unique")]
@@ -183,6 +188,10 @@ pub fn parse_areas(
         }
         areas.push((name, geometry));
     }
+    if let Some(&index) = find_excess_areas(areas.iter().map(|(_, geometry)| geometry), resolution).first() {
+        let (name, cause) = (Some(areas[index].0.clone()), Box::new(GeometryError::TooMuchOverlap));
+        return Err(GeometryError::InFeature { index, name, cause });
+    }
     Ok(areas)
 }
 
@@ -272,6 +281,12 @@ pub fn estimate_cell_count(polygons: &MultiPolygon, resolution: Resolution) -> u
     (equal_area.unsigned_area() * EARTH_RADIUS_M.powi(2) / resolution.area_m2()) as u64
 }
 
+/// Returns the length of all rings in cell widths.
+fn estimate_boundary_cell_count(polygons: &MultiPolygon, resolution: Resolution) -> u64 {
+    let boundary_m: f64 = polygons.iter().flat_map(iter_rings).map(|ring| Haversine.length(ring)).sum();
+    (boundary_m / get_cell_width_m(resolution)) as u64
+}
+
 /// Returns whether `polygons` cost about as little to divide into cells as a result of [`parse_geometry`] can. That holds for
 /// every such result, also with rounded vertices.
 pub fn is_within_limits(polygons: &MultiPolygon, resolution: Resolution) -> bool {
@@ -289,8 +304,7 @@ fn check_size(polygons: &MultiPolygon, resolution: Resolution, limit_factor: u64
     if cell_count > limit_factor * MAX_CELL_COUNT {
         return Err(GeometryError::TooManyCells(cell_count));
     }
-    let boundary_m: f64 = polygons.iter().flat_map(iter_rings).map(|ring| Haversine.length(ring)).sum();
-    let boundary_cell_count = (boundary_m / get_cell_width_m(resolution)) as u64;
+    let boundary_cell_count = estimate_boundary_cell_count(polygons, resolution);
     if boundary_cell_count > limit_factor * MAX_BOUNDARY_CELL_COUNT {
         return Err(GeometryError::BoundaryTooLong(boundary_cell_count));
     }
@@ -433,6 +447,23 @@ mod tests {
             let message = parse_geometry(&object, RESOLUTION).unwrap_err().to_string();
             assert!(message.contains(expected), "{message:?} lacks {expected:?}");
         }
+    }
+
+    #[test]
+    fn large_areas_are_refused_only_if_hundreds_overlap() {
+        let parse_squares = |count: u32, step: f64| {
+            let to_feature = |index: u32| {
+                let (west, south) = (step * f64::from(index % 100), step * f64::from(index / 100));
+                let geometry = make_polygon(make_ring(west, south, west + 1.0, south + 1.0));
+                json!({"type": "Feature", "properties": {"name": index}, "geometry": geometry})
+            };
+            let collection =
+                json!({"type": "FeatureCollection", "features": Vec::from_iter((0..count).map(to_feature))});
+            parse_areas(&collection.to_string(), RESOLUTION, DuplicateNames::Refuse).map(|areas| areas.len())
+        };
+        assert_eq!([parse_squares(100, 0.0), parse_squares(1000, 0.9)], [Ok(100), Ok(1000)]);
+        let message = parse_squares(300, 0.0).unwrap_err().to_string();
+        assert!(message.contains("too many large areas overlap it"), "{message}");
     }
 
     #[test]

@@ -419,7 +419,7 @@ impl Manifest {
             cycle_ms,
             nodes: self.members.iter().map(MemberEntry::to_member).collect(),
             model: ValueModel { resolution, kinds: kinds.collect() },
-            areas: self.areas.iter().filter_map(|area| area.to_area(resolution)).collect(),
+            areas: self.build_areas(resolution),
             retractions,
             header_format: self.get_header_format(),
             max_unheard_stations: self.get_max_unheard_stations(),

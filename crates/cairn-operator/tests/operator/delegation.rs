@@ -243,6 +243,26 @@ fn node_applies_no_value_of_a_thief_that_the_commands_would_refuse() {
     assert_eq!((plan.contacts(), plan.get_beam(base.node_b).unwrap().down_bps), (&expected[..], MAX_RATE_BPS));
 }
 
+/// A robot divides every area around its observations into cells, which for all of these took minutes at each start.
+#[test]
+fn node_leaves_out_most_of_thousands_of_large_areas_on_the_same_ground() {
+    let (directory, operator) = create_delegated_fleet();
+    let (mut station, (_copy, mut thief)) = (Station::install(&operator), copy_without_root_key(directory.path()));
+    let create_area = |index: u32, west: f64| {
+        let square = geo::Rect::new((west, 0.0), (west + 1.0, 1.0)).to_polygon();
+        Area::new(format!("area-{index}"), square.into(), Resolution::Ten)
+    };
+    let stacked = (0..15_000).map(|index| create_area(index, 0.0));
+    let apart = (15_000..15_300).map(|index| create_area(index, -170.0 + f64::from(index - 15_000) / 2.0));
+    thief.update_settings(&[], Some(&Vec::from_iter(stacked.chain(apart)))).unwrap();
+    thief.list_records().iter().for_each(|page| assert!(station.receive_page(page)));
+    station.restart_node();
+    let fleet = station.bundle.assembler.get_fleet();
+    let stacked_count = fleet.areas.iter_containing((0.5, 0.5).into()).count();
+    assert!((100..200).contains(&stacked_count), "stacked_count {stacked_count}");
+    assert_eq!(fleet.areas.len() - stacked_count, 300);
+}
+
 #[test]
 fn old_backup_publishes_nothing_until_a_pull_which_drops_what_a_replaced_key_has_signed() {
     let (directory, mut operator) = create_delegated_fleet();

@@ -5,8 +5,8 @@ use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
-use cairn_model::fleet::Area;
-use cairn_model::geometry::is_within_limits;
+use cairn_model::fleet::{Area, Areas};
+use cairn_model::geometry::{find_excess_areas, is_within_limits};
 use cairn_model::grid::{Position, Resolution};
 use cairn_model::record::{Audience, MAX_RECORD_BYTES, Record};
 use geo::{LineString, Polygon};
@@ -99,7 +99,7 @@ impl AreaEntry {
     }
 
     /// Returns `None` for an area that the operator's commands refuse to sign, and whose cells could fill any node's memory.
-    pub fn to_area(&self, resolution: Resolution) -> Option<Area> {
+    fn to_area(&self, resolution: Resolution) -> Option<Area> {
         let mut polygons: Vec<Polygon> = Vec::with_capacity(1);
         for ring in &self.rings {
             match polygons.last_mut() {
@@ -149,6 +149,16 @@ impl Manifest {
         let encode_area = |area| AreaEntry::from_area(area).with_context(|| format!("area {:?}", area.name));
         self.areas = areas.iter().map(encode_area).collect::<Result<_>>()?;
         Ok(())
+    }
+
+    /// Leaves out the areas that the operator's commands refuse to sign, for their size or for their overlap.
+    pub(super) fn build_areas(&self, resolution: Resolution) -> Areas {
+        let areas = Vec::from_iter(self.areas.iter().filter_map(|area| area.to_area(resolution)));
+        let excess = find_excess_areas(areas.iter().map(|area| &area.geometry), resolution);
+        if !excess.is_empty() {
+            tracing::warn!(area_count = excess.len(), "ignoring areas that too many large ones overlap");
+        }
+        areas.into_iter().enumerate().filter(|(index, _)| !excess.contains(index)).map(|(_, area)| area).collect()
     }
 
     pub fn copy_areas(&mut self, source: &Self) {
