@@ -151,3 +151,16 @@ fn transfer_whose_read_failed_is_repeated_on_the_same_link() {
         outcomes.iter().for_each(|outcome| assert_within(outcome.saved.to_seconds(), 400.0..445.0));
     }
 }
+
+#[test]
+fn robot_repeats_on_the_open_link_the_uploads_that_a_satellite_finds_corrupt() {
+    let mut scenario = build_scenario(5, 100_000);
+    scenario.settings.duration_s = 1000.0;
+    // The satellite meets no station. It reads the uploads when the rover's pass starts, at 600 s.
+    scenario.contacts = [BACKBONE, UPLOAD, DOWNLOAD].map(|index| scenario.contacts[index]).into();
+    scenario.contacts[UPLOAD].end_s = 700.0;
+    let scenario = add_fault(scenario, SATELLITE, 590.0..591.0, FaultKind::Corrupt { payload_count: 5 });
+    let simulation = simulate_valid(&scenario);
+    assert_eq!(list_arrivals(&simulation, UPLOAD, SCOUT).len(), 10);
+    assert_eq!(simulation.nodes[ROVER.index()].intact.len(), 5);
+}
