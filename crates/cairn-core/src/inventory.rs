@@ -21,6 +21,7 @@ use rustc_hash::FxHashMap;
 use crate::context::Context;
 use crate::item_set::ItemSet;
 use crate::planner::index::TileIndex;
+use crate::timer::has_elapsed;
 
 /// Returns the maximal byte ranges that `chunks` cover in a payload of `size_bytes`.
 pub fn list_byte_ranges(chunks: &RoaringBitmap, size_bytes: u32) -> Vec<ByteRange> {
@@ -125,7 +126,11 @@ pub struct Inventory {
     partials: BTreeMap<Alias, Partial>,
     /// The allocated bytes of each evicted payload whose deletion is not yet durable.
     deleting: BTreeMap<Alias, u64>,
+    /// When the driver first deferred a member of `deleting`.
+    deferred_at: BTreeMap<Alias, Timestamp>,
     reservations: FxHashMap<Alias, Reservation>,
+    /// See [`Self::get_split_grant`].
+    split_grants: FxHashMap<Alias, Reservation>,
     held_bytes: u64,
     partial_bytes: u64,
     deleting_bytes: u64,
@@ -562,7 +567,19 @@ impl Inventory {
         self.deleting_bytes -= self.deleting.insert(alias, allocated_bytes).unwrap_or(0);
     }
 
+    /// Notes that the driver has deferred the deletions of `aliases`.
+    pub fn defer_deletions(&mut self, aliases: &AliasSet, now: Timestamp) {
+        aliases.iter().for_each(|alias| _ = self.deferred_at.entry(alias).or_insert(now));
+    }
+
+    /// Returns the space of the deletions that have been deferred for at least `duration_ms`.
+    pub fn sum_deferred_bytes(&self, duration_ms: i64, now: Timestamp) -> u64 {
+        let overdue = self.deferred_at.iter().filter(|(_, time)| has_elapsed(now, **time, duration_ms));
+        overdue.filter_map(|(alias, _)| self.deleting.get(alias)).sum()
+    }
+
     pub fn finish_deletion(&mut self, alias: Alias) {
+        self.deferred_at.remove(&alias);
         self.deleting_bytes -= self.deleting.remove(&alias).unwrap_or(0);
     }
 

@@ -137,7 +137,10 @@ impl Node {
                 supersession::apply_supersession(services, role, superseded, items)
             }
             Event::Committed { is_durable } => storage::finish_commit(services, role, is_durable),
-            Event::DeletionsDeferred { aliases } => services.persistence.defer_deletions(&aliases),
+            Event::DeletionsDeferred { aliases } => {
+                services.persistence.defer_deletions(&aliases);
+                services.inventory.defer_deletions(&aliases, services.context.now);
+            }
             Event::DeletionsDue { aliases } => storage::resume_deletions(services, &aliases),
             Event::Loaded { items } if services.context.role != Role::Station => {
                 fleet::replace_items(services, role, items)

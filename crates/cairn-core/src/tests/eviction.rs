@@ -1,4 +1,5 @@
 mod captures;
+mod deferred;
 mod last_copies;
 mod relays;
 mod scans;

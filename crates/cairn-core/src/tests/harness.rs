@@ -64,6 +64,8 @@ pub struct Harness {
     pub held: AliasSet,
     /// Every payload that a transaction has deleted.
     pub deleted: AliasSet,
+    /// The payloads whose deletion the driver defers.
+    pub pinned: AliasSet,
     custody: AliasSet,
     /// In ascending order of their numbers.
     pub retired: Vec<RetiredStream>,
@@ -87,6 +89,7 @@ impl Harness {
             entries: BTreeMap::new(),
             held: AliasSet::new(),
             deleted: AliasSet::new(),
+            pinned: AliasSet::new(),
             custody: AliasSet::new(),
             retired: Vec::new(),
             config,
@@ -136,7 +139,11 @@ impl Harness {
                         self.entries.remove(&key);
                         self.entries.extend(value.map(|value| (key, value)));
                     }
-                    self.deleted.insert_all(&transaction.deletions);
+                    let deferred = transaction.deletions.intersection(&self.pinned);
+                    self.deleted.insert_all(&transaction.deletions.difference(&deferred));
+                    if !deferred.is_empty() {
+                        self.node.handle_event(self.now, Event::DeletionsDeferred { aliases: deferred });
+                    }
                     self.custody.remove_all(&transaction.to_cache);
                     self.custody.insert_all(&transaction.to_custody);
                     self.retired.retain(|row| !transaction.revived.contains(&row.stream));
