@@ -76,6 +76,8 @@ By reading, we also found that the salvage looked up the payload of each header 
 - These rebuild before the start, as slowly as before: `cairn repair`, a station that also lacks a segment file, and one without room for the build.
 - If the archive is out during the rebuild, its packs are adopted later through the live index, which is several times slower.
 - After a media error of the index, a start still reads all of it.
+- With two stations, what the interim one missed in an outage stays unsaved; `station_that_rebuilds_its_index_gets_what_it_missed_in_an_outage` is expected to fail. The peer could push just its backlog, on a new flag in the digest.
+  But with the receipts void, that backlog becomes the whole archive at the peer's next start, or once retired streams revive. That was only read, not built.
 - A real object store was not timed. The mission's 780,000 packs of 64 rows need 1,560 reads a second, and there are 16 threads.
 - A year's index would take about 70 minutes, in which the station serves nothing old. The third option above would shorten that for damage.
 

@@ -70,6 +70,9 @@ We tried comparing holdings every 10 s on links that have sent nothing, always o
 The branch `ground-wip` has a cheaper form: such a link offers one replica of each sender every 10 s. That costs 4% more allocations and 5% more events in a run's first two hours.
 It has only a state-machine test, because the miss has not recurred in two scaled runs and a full one, and so it is not merged.
 
+`cairn-testbed/tests/simulator/cut_station.rs` has a directed scenario of three stations for each failure, which is expected to fail. With 1,500 new observations, a station loads none onto the only satellite that meets the silent one,
+and 40 are late; with 30, none is. A link at 0.8 of another's rate does not count as lagging, so the unused link beside it misses the 20 s; at 0.5 it does not.
+
 ## A wiped station's refill
 
 Ten stations sent it the same backlog in the same order, so most offers were declined as in progress, and a link idled until its next retry. Slow links had had the same fault.

@@ -7,9 +7,11 @@ use cairn_model::message::{ClockReading, Message, OfferStatus, Reply};
 use cairn_model::plan::{Contact, ContactPlan};
 use cairn_model::record::{Record, RecordKind};
 use cairn_model::record_body::RelayRequest;
+use cairn_model::storage::RestoredState;
 use prost::Message as _;
 
 use super::harness::*;
+use crate::Node;
 use crate::driver::Event;
 
 const THIRD_STATION: NodeId = NodeId(5);
@@ -140,4 +142,32 @@ fn count_uploaded_bytes(offset_ms: i64) -> u32 {
 fn robot_whose_clock_is_ahead_uploads_until_the_true_end_of_a_pass() {
     assert_eq!(count_uploaded_bytes(0), SIZE_BYTES);
     assert_eq!(count_uploaded_bytes(20_000), SIZE_BYTES, "the upload that fits in the pass is incomplete");
+}
+
+/// [`STATION`] takes an upload while its link to the only other station is down. Returns whether it sends that within two
+/// cycles of the link's return.
+fn sends_missed_upload(is_peer_rebuilding: bool) -> bool {
+    let [mut station, mut peer] = [STATION, SECOND_STATION].map(Harness::new);
+    let restored = RestoredState { is_rebuilding: is_peer_rebuilding, ..RestoredState::default() };
+    peer.node = Node::new(peer.config.clone(), restored, START);
+    station.answers_loads = true;
+    station.store_in_custody(0);
+    station.open_link(SECOND_STATION);
+    peer.open_link(STATION);
+    let mut transfers = Vec::new();
+    while station.now < START + 2 * CYCLE_MS && transfers.is_empty() {
+        station.take_sent(SECOND_STATION).into_iter().for_each(|message| peer.pass_message(STATION, message));
+        peer.take_sent(STATION).into_iter().for_each(|message| station.pass_message(SECOND_STATION, message));
+        station.node.poll_transfers(station.now, SECOND_STATION, u64::MAX, 0, &mut transfers);
+        station.advance_clock(5000);
+        peer.advance_clock(5000);
+    }
+    !transfers.is_empty()
+}
+
+#[test]
+#[should_panic(expected = "the upload stays unsaved during the rebuild")]
+fn station_that_rebuilds_its_index_gets_what_it_missed_in_an_outage() {
+    assert!(sends_missed_upload(false));
+    assert!(sends_missed_upload(true), "the upload stays unsaved during the rebuild");
 }

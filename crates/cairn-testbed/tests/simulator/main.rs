@@ -5,6 +5,7 @@ mod beams;
 mod caveats;
 mod claims;
 mod contract;
+mod cut_station;
 mod durability;
 mod faults;
 mod fixture;
