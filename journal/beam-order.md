@@ -46,4 +46,7 @@ Recall changes by +0.002 ± 0.002.
 
 - **A wrong first version** raised the score of the rest after every range, since the whole gain then costs fewer bytes. The rest so outranked its own previous range, started at once to lend that its turn, and the whole payload was queued
   within seconds. The score now rises only when the payload is interrupted.
-- **Open:** a robot under two satellites at once can grant the rest to both. In one fleet of the fault search, duplicates rose from 0.6% to 3% of what satellites sent. With one link at a time they stay at 0.01%.
+- **A robot under two satellites at once granted the rest to both.** In one fleet of the fault search, duplicates rose from 0.6% to 3% of what satellites sent. With one link at a time they stay at 0.01%.
+  A reservation counts transfers, so the first range ended it. Keeping it to the last byte would also change evictions, cancellations and the sender's own next offer. So the inventory keeps only a *split grant*, which defers another satellite's offer.
+  In `robot_under_two_beams_receives_the_rest_of_a_payload_once`, duplicates fell from 1.1 MB to none. The recall gate's `field` and its three beams keep their figures to three digits; that fleet of the search was not run again.
+  A link that has nothing else to bring still races the other after 3 s, as it does without a beam.

@@ -50,6 +50,8 @@ pub struct Reservation {
     /// Whether the sender has cancelled a transfer since the last grant, so that others may bring the payload.
     pub is_returned: bool,
     transfer_count: u32,
+    /// The granted bytes of the payload that are not yet stored.
+    outstanding_bytes: u32,
     pub allocated_bytes: u64,
 }
 
@@ -357,6 +359,12 @@ impl Inventory {
         self.reservations.get(&alias)
     }
 
+    /// Returns the ended reservation of a partial payload whose sender has split a granted transfer, as a beam does, and has
+    /// yet to send the rest. It takes no space, and its `granted_at` is that of the latest stored range.
+    pub fn get_split_grant(&self, alias: Alias) -> Option<&Reservation> {
+        self.split_grants.get(&alias)
+    }
+
     pub fn has_reservations(&self, sender: NodeId) -> bool {
         self.reservations.values().any(|reservation| reservation.sender == Some(sender))
     }
@@ -380,14 +388,38 @@ impl Inventory {
         downloads.map(|(alias, reservation)| (reservation.granted_at, *alias)).collect()
     }
 
-    /// Reserves the space of the whole payload for one transfer from `sender`, or for a put.
+    /// Reserves the space of the whole payload for one transfer of all of it from `sender`, or for a put.
     pub fn reserve_space(&mut self, alias: Alias, size_bytes: u32, sender: Option<NodeId>, now: Timestamp) {
+        self.reserve_range(alias, size_bytes, &(0..size_bytes), sender, now);
+    }
+
+    /// Reserves the space of the whole payload for one transfer of `range`.
+    pub fn reserve_range(
+        &mut self,
+        alias: Alias,
+        size_bytes: u32,
+        range: &ByteRange,
+        sender: Option<NodeId>,
+        now: Timestamp,
+    ) {
         let allocated_bytes = self.get_needed_bytes(alias, size_bytes);
         self.reserved_bytes += allocated_bytes;
-        let new_reservation =
-            Reservation { sender, granted_at: now, is_returned: false, transfer_count: 0, allocated_bytes };
+        let (transfer_count, outstanding_bytes) = (0, 0);
+        let new_reservation = Reservation {
+            sender,
+            granted_at: now,
+            is_returned: false,
+            transfer_count,
+            outstanding_bytes,
+            allocated_bytes,
+        };
         let reservation = self.reservations.entry(alias).or_insert(new_reservation);
-        reservation.transfer_count = if reservation.sender == sender { reservation.transfer_count + 1 } else { 1 };
+        if reservation.sender != sender {
+            (reservation.transfer_count, reservation.outstanding_bytes) = (0, 0);
+        }
+        self.split_grants.remove(&alias);
+        reservation.transfer_count += 1;
+        reservation.outstanding_bytes = reservation.outstanding_bytes.saturating_add(range.len() as u32);
         reservation.sender = sender;
         reservation.granted_at = now;
         reservation.is_returned = false;
@@ -400,6 +432,7 @@ impl Inventory {
         let is_returned =
             |alias, reservation: &Reservation| reservation.sender == Some(sender) && aliases.contains(alias);
         self.cancel_reservations(|alias, reservation| is_returned(alias, reservation) && !partials.contains(alias));
+        self.split_grants.retain(|alias, grant| !is_returned(*alias, grant));
         for alias in partials.iter() {
             if let Some(reservation) = self.reservations.get_mut(&alias) {
                 reservation.is_returned |= is_returned(alias, reservation);
@@ -414,6 +447,7 @@ impl Inventory {
     }
 
     pub fn cancel_reservations(&mut self, is_cancelled: impl Fn(Alias, &Reservation) -> bool) {
+        self.split_grants.retain(|alias, grant| !is_cancelled(*alias, grant));
         let cancelled = self.reservations.extract_if(|alias, reservation| is_cancelled(*alias, reservation));
         self.reserved_bytes -= cancelled.map(|(_, reservation)| reservation.allocated_bytes).sum::<u64>();
     }
@@ -428,6 +462,7 @@ impl Inventory {
             self.remove_partial(item.alias);
             is_new = self.held.insert(item.alias);
         } else if !self.held.contains(item.alias) {
+            self.use_grant(stored, now);
             self.insert_chunks(item, get_chunk_indexes(&stored.range).collect(), now);
         }
         if self.is_archive && self.held.contains(item.alias) {
@@ -458,14 +493,21 @@ impl Inventory {
         }
     }
 
-    fn insert_chunks(&mut self, item: &Arc<Item>, chunks: RoaringBitmap, now: Timestamp) {
-        if let Some(reservation) = self.reservations.get_mut(&item.alias) {
-            self.reserved_bytes -= std::mem::take(&mut reservation.allocated_bytes);
-            reservation.transfer_count -= 1;
-            if reservation.transfer_count == 0 {
-                self.reservations.remove(&item.alias);
-            }
+    /// Counts a range of a partial payload against its reservation or its split grant.
+    fn use_grant(&mut self, StoredRange { item, range, .. }: &StoredRange, now: Timestamp) {
+        let reservation = self.reservations.remove(&item.alias);
+        let Some(mut grant) = reservation.or_else(|| self.split_grants.remove(&item.alias)) else { return };
+        self.reserved_bytes -= std::mem::take(&mut grant.allocated_bytes);
+        grant.transfer_count = grant.transfer_count.saturating_sub(1);
+        grant.outstanding_bytes = grant.outstanding_bytes.saturating_sub(range.len() as u32);
+        if grant.transfer_count > 0 {
+            self.reservations.insert(item.alias, grant);
+        } else if grant.outstanding_bytes > 0 && !grant.is_returned {
+            self.split_grants.insert(item.alias, Reservation { granted_at: now, ..grant });
         }
+    }
+
+    fn insert_chunks(&mut self, item: &Arc<Item>, chunks: RoaringBitmap, now: Timestamp) {
         let partial = self.partials.entry(item.alias).or_insert_with(|| {
             self.partial_bytes += get_allocated_bytes(item.size_bytes);
             Partial { item: item.clone(), chunks: RoaringBitmap::new(), written_at: now }
@@ -476,6 +518,7 @@ impl Inventory {
 
     fn remove_partial(&mut self, alias: Alias) {
         if let Some(partial) = self.partials.remove(&alias) {
+            self.split_grants.remove(&alias);
             self.partial_bytes -= get_allocated_bytes(partial.item.size_bytes);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use cairn_model::alias::AliasSet;
+use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::Role;
 use cairn_model::item::ByteRange;
 use cairn_model::message::{OfferEntry, OfferStatus};
@@ -98,6 +98,13 @@ impl OfferView<'_> {
             && matches!(entry.get_class(), TransferClass::Archive | TransferClass::Replication);
         (!is_relayed && self.limits.declined.is_some_and(|declined| declined.contains(alias)))
             || self.link.receiver().is_discarded(alias)
+    }
+
+    /// Returns the grant with which another transfer brings `alias`.
+    fn find_grant(&self, alias: Alias) -> Option<&Reservation> {
+        let is_download = (self.context.role, self.link.peer_role()) == (Role::Robot, Role::Satellite);
+        let is_excluding = |grant: &&Reservation| is_download && grant.sender != Some(self.link.peer());
+        self.inventory.get_reservation(alias).or_else(|| self.inventory.get_split_grant(alias).filter(is_excluding))
     }
 
     /// Returns whether the earlier grant in `reservation` keeps this link from bringing `entry` too.
@@ -205,7 +212,7 @@ pub fn decide_offer(view: &OfferView, entry: &OfferEntry) -> OfferDecision {
     if view.is_declined(entry) {
         return OfferDecision::Declined;
     }
-    if inventory.get_reservation(alias).is_some_and(|reservation| view.is_excluded_by(reservation, entry)) {
+    if view.find_grant(alias).is_some_and(|reservation| view.is_excluded_by(reservation, entry)) {
         return OfferDecision::InProgress;
     }
     let needed_bytes = inventory.get_needed_bytes(alias, entry.size_bytes);

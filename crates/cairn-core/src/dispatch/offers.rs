@@ -116,11 +116,11 @@ fn answer_offer(
         let needed_bytes = services.inventory.get_needed_bytes(entry.alias(), entry.size_bytes);
         match &decision {
             OfferDecision::Granted => {
-                services.inventory.reserve_space(entry.alias(), entry.size_bytes, Some(peer), now)
+                services.inventory.reserve_range(entry.alias(), entry.size_bytes, &entry.range(), Some(peer), now)
             }
             OfferDecision::GrantedInPart(ranges) => {
                 for range in ranges {
-                    services.inventory.reserve_space(entry.alias(), entry.size_bytes, Some(peer), now);
+                    services.inventory.reserve_range(entry.alias(), entry.size_bytes, range, Some(peer), now);
                     reply.ranges.push(GrantedRange { index: index as u32, start: range.start, end: range.end });
                 }
             }

@@ -109,3 +109,21 @@ fn declared_payload_passes_a_long_one_that_a_slow_link_has_begun() {
     assert_within(get_end_s(1), 620.0..625.0);
     assert_within(get_end_s(0), 640.0..646.0);
 }
+
+#[test]
+fn robot_under_two_beams_receives_the_rest_of_a_payload_once() {
+    const SECOND_SATELLITE: NodeId = NodeId(SOUTH.0 + 2);
+    let mut scenario = build_crowd(&[0.9], 1_000_000, create_unicast_beam(1_000_000));
+    scenario.nodes.push(NodeRow { name: "second".into(), ..scenario.nodes[SATELLITE.index()].clone() });
+    scenario.beams.insert(SECOND_SATELLITE, scenario.beams[&SATELLITE]);
+    scenario.contacts.push(ContactRow { node_b: SECOND_SATELLITE, ..scenario.contacts[DOWNLOAD] });
+    // The second satellite takes the rover's demand to a station, which loads it.
+    scenario.contacts.push(build_contact(505.0..515.0, get_rover(0), SECOND_SATELLITE, 2_000_000));
+    scenario.contacts.push(build_contact(520.0..590.0, NORTH, SECOND_SATELLITE, 20_000_000));
+    scenario.contacts.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
+    let simulation = simulate_valid(&scenario);
+    let downlinks = [(DOWNLOAD + 2, SATELLITE), (DOWNLOAD + 3, SECOND_SATELLITE)]
+        .map(|(contact, sender)| get_link(&simulation, contact, sender));
+    assert!(downlinks.iter().all(|link| link.new_payload_bytes > 5_000_000), "{downlinks:?}");
+    assert_eq!(downlinks.map(|link| link.duplicate_payload_bytes), [0, 0]);
+}
