@@ -224,11 +224,13 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [One property reversed the digits of the next](dashboard-reverses-properties.md)
 - [The dashboard rounded large integers in properties](dashboard-rounds-properties.md)
 - [Ground outside a searched view looked clear](dashboard-unsearched-ground-looks-clear.md)
+- [An upload that a satellite found corrupt was not repeated on the open link](corrupt-upload-waits-for-next-link.md)
 - [A station awaited a payload, and did not name its holder](dead-holder-is-not-named.md)
 - [Small satellites served no intent while a station stayed dead](dead-station-starves-intents.md)
 - [A stop forgot `declare-lost`](declared-loss-is-forgotten.md)
 - [A table that had been full declined the older hazards of later intents](declined-headers-outlast-intent.md)
 - [A robot with free space declined all that a pass offered](declines-idle-pass.md)
+- [Deferred deletions stopped a full satellite's uploads in an accelerated cluster](deferred-deletions-stop-uploads.md)
 - [A polygon without area was empty in GeoParquet](degenerate-footprint-in-geoparquet.md)
 - [A dialer closed a slow link whose confirmation was on its way](dialer-drops-slow-handshake.md)
 - [A robot that had lost its index could not be revoked](displaced-robot-cannot-be-revoked.md)

@@ -512,7 +512,7 @@ Later commits, among them further changes to the rebuild, exposed copies and the
 **Deferred deletions stopped a full satellite's uploads.** Satellite-1 took no upload from 2,000 to 2,029 s, while it sent downloads and answered requests, so the host was not the cause. Queries had listed 101 of its payloads
 until 1,980.8 s, and omitted them from 1,986.9 s: a station's load had evicted them. The driver defers the deletion of listed payloads for up to 3.2 s of *real* time, which is 48 s at the audit's speed of 15, and offers wait for pending deletions.
 All 101 were deleted at 2,029.2 s, and the four robots' uploads started within 0.4 s. At real speed the wait is at most 3.2 s; that follows from the constant, and was not run. Release 0.4.0 has the same deferral.
-It is not fixed, and the check is unchanged. Evicting unlisted cache in place of deferred deletions should end it.
+The check is unchanged. A first upload now [evicts unlisted cache](deferred-deletions-stop-uploads.md) in place of deferred deletions.
 
 ### Tests and checks that changed
 
