@@ -22,6 +22,7 @@ use crate::services::Services;
 
 pub fn open_link(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeId, peer_role: Role) {
     services.links.insert(Link::new(&services.context, peer, peer_role));
+    services.beam.restore_budget(&mut services.links[peer], services.context.now);
     clock::send_reading(&mut services.links[peer], services.context.now, false);
     gossip::send_records(&mut services.links[peer], &services.superseded_pages);
     headers::open_link(services, peer);
@@ -41,6 +42,7 @@ pub fn close_link(services: &mut Services, role: &mut dyn RoleHandler, peer: Nod
     services.named_payloads.remove_link(peer);
     services.headers.close_link(peer);
     services.robot_relay.remove_link(peer);
+    services.beam.save_budget(&link, services.context.now);
     role.handle_link_event(services, peer, LinkEvent::Closed(&link));
 }
 

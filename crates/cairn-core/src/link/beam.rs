@@ -12,6 +12,7 @@ use cairn_model::item::CHUNK_BYTES;
 use cairn_model::transfer::{Deadline, Priority};
 use rustc_hash::FxHashMap;
 
+use super::budget::LinkBudget;
 use super::connection::Link;
 use super::multicast::{
     JointRanking, Receiver, compute_joint_score, estimate_redundancy_factor, is_overrated, select_receivers,
@@ -76,6 +77,8 @@ pub struct BeamScheduler {
     joint_plan_timer: Timer,
     /// The latest [`LinkBacklog::rate`] above zero of each link, which a driver reports only with a backlog.
     link_rates: FxHashMap<NodeId, f64>,
+    /// Those of the links that have closed in a pass with multicasts.
+    interrupted_budgets: FxHashMap<NodeId, LinkBudget>,
 }
 
 /// What becomes of the highest bid.
@@ -90,6 +93,23 @@ enum Decision {
 }
 
 impl BeamScheduler {
+    /// Keeps the budget of the closed `link` until its pass ends, if [`LinkBudget::is_multicast_pass`].
+    pub fn save_budget(&mut self, link: &Link, now: Timestamp) {
+        self.interrupted_budgets.retain(|_, budget| budget.is_multicast_pass(now));
+        if link.budget().is_multicast_pass(now) {
+            self.interrupted_budgets.insert(link.peer(), link.budget().clone());
+        }
+    }
+
+    /// Gives the new `link` the budget of an earlier connection of its pass, so that it does not spend the volume again.
+    pub fn restore_budget(&mut self, link: &mut Link, now: Timestamp) {
+        if let Some(budget) =
+            self.interrupted_budgets.remove(&link.peer()).filter(|budget| budget.is_multicast_pass(now))
+        {
+            link.scheduler_mut().restore_budget(budget);
+        }
+    }
+
     /// See [`crate::Node::poll_beam`]. It drops the transfers for which `is_needed` is false.
     pub fn poll_transfers(
         &mut self,

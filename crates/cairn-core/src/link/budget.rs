@@ -59,6 +59,7 @@ fn estimate_reply_delay_ms(contact: &Contact) -> f64 {
 }
 
 /// Measures what a link has carried, busy or not. That is a lower bound of its rate.
+#[derive(Clone)]
 struct ThroughputMeter {
     started_at: Timestamp,
     /// What the driver has had to send since then.
@@ -79,6 +80,7 @@ impl ThroughputMeter {
     }
 }
 
+#[derive(Clone)]
 pub struct LinkBudget {
     /// `None` when the link is open outside the plan.
     end_at: Option<Timestamp>,

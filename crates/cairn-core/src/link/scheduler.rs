@@ -552,6 +552,11 @@ impl LinkScheduler {
         }
     }
 
+    /// Continues with the `budget` of an earlier connection of this pass.
+    pub fn restore_budget(&mut self, budget: LinkBudget) {
+        self.budget = budget;
+    }
+
     /// Reads the link's rate and end from the contact plan again, unless [`LinkBudget::is_multicast_pass`].
     pub fn reset_budget(&mut self, context: &Context) {
         if !self.budget.is_multicast_pass(context.now) {

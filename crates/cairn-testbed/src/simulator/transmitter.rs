@@ -134,8 +134,7 @@ impl<'a> Transmitter<'a> {
     }
 
     /// Limits a link on a beam to the volume that its contact has left after the `used_bytes` of earlier connections, as the link
-    /// emulator does. Their multicasts may have taken all of it, which a restarted satellite cannot know. The first connection has
-    /// no limit, so that the checker reports a satellite that overspends.
+    /// emulator does. Their multicasts may have taken all of it.
     pub fn limit_volume(&mut self, used_bytes: u64) {
         let contact = &self.connection.contact;
         if self.is_on_beam && used_bytes > 0 {

@@ -97,7 +97,10 @@ impl<'a> Host<'a> {
         let peer = connection.contact.get_peer(self.id);
         let is_on_beam = self.environment.scenario.find_beam(self.id, peer).is_some();
         let mut transmitter = Transmitter::new(connection, self.id, is_on_beam);
-        transmitter.limit_volume(self.recorder.get_wire_bytes(connection.contact_index, self.id));
+        // Only a restarted satellite cannot know what it has spent. The checker reports any other that overspends.
+        if self.faults.started_s > connection.contact.start_s {
+            transmitter.limit_volume(self.recorder.get_wire_bytes(connection.contact_index, self.id));
+        }
         let link = Link {
             transmitter,
             reception: ReceptionMeter::default(),

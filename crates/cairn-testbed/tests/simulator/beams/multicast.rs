@@ -181,3 +181,26 @@ fn later_connection_of_a_pass_gets_only_the_volume_that_is_left() {
     assert_volume_bound(615.0..616.0, FaultKind::Kill);
     assert_volume_bound(660.0..667.0, FaultKind::LinkDown { peer: None });
 }
+
+/// Asserts that a rover uploads until the end of a pass whose volume multicasts have spent before the satellite's fault.
+fn assert_uploads_continue(kind: FaultKind) {
+    let mut scenario = build_crowd(&[0.9; 3], 1_000_000, create_multicast_beam(50_000_000));
+    let own_observations =
+        (60..90).map(|index| Observation { robot: get_rover(0), ..build_observation(index, 1_000_000) });
+    scenario.observations.extend(own_observations);
+    let simulation = simulate_valid(&add_fault(scenario, SATELLITE, 630.0..637.0, kind));
+    let arrivals = list_arrivals(&simulation, DOWNLOAD, get_rover(0));
+    let end_s = arrivals.iter().map(|arrival| arrival.end_s).fold(0.0, f64::max);
+    assert!(end_s > 690.0, "uploads stop before the end of the pass, at {end_s} s");
+}
+
+#[test]
+fn uploads_continue_after_an_outage_in_a_pass_with_multicasts() {
+    assert_uploads_continue(FaultKind::LinkDown { peer: None });
+}
+
+#[test]
+#[should_panic(expected = "uploads stop before the end of the pass")]
+fn uploads_continue_after_a_restart_in_a_pass_with_multicasts() {
+    assert_uploads_continue(FaultKind::Kill);
+}
