@@ -40,6 +40,6 @@ The same run misses the guard, with 0.966. Robots upload as much as in `field`, 
 
 ## Open failures
 
-- **Fault search,** db4bb1c5: 3 of the 2,000 seeds from 39500000 fail. 39500726 has a first upload after 35 s. 39501970 and 39501977 exceed a contact's capacity, by 2% and 19%. None is traced.
+- **Fault search,** db4bb1c5: 3 of the 2,000 seeds from 39500000 fail. 39500726 has a first upload after 35 s. 39501970 and 39501977 exceed a contact's capacity, by 2% and 19%. The causes were [a restarted search of offers](retries-restart-offer-search.md) and [multicasts beyond the volume](multicast-overspends-contact.md).
 - **`rebuilding_station_counts_as_unheard`** failed once in a full test run of 994e5133, and passed in the previous run and in 48 repeats alone. The robot had a new claim of the rebuilding station, which the test forbids.
   That answer listed all five hazards, so it was true. We suspected that their headers had reached the second station although the test had isolated it. It was [a wrong claim](first-start-looks-like-separation.md), which is now fixed.
