@@ -555,12 +555,16 @@ An upgrade now also runs the changelog's commands: `fleet confirm` of a robot th
 | | 44008 | Beam, indexes, object storage, chain | **Failed** on time only, once the audit allowed the restart below: 7 late intents |
 | | 44009 | Upgrade, S3, chain; on tmpfs | **Failed** on time only: 1 late intent |
 | | 44010 | Beam, keys, indexes, object storage; on tmpfs | Passed |
+| 6fc22b00, dev profile | 44012 | Keys, indexes, no terrestrial links; on tmpfs | **Failed:** 1 late query, and 4 first payloads, below. Repeated to read the satellite's status, it had 1 late intent. |
 
 No run lost or altered an observation, released one early, or made a false claim. Where we looked (44001, 44003, 44006, 44009), other nodes' requests were late at the same moment, so we attribute the late ones to the host. The limits are unchanged.
 With one station dead and the fleet being upgraded, the longest time from a put to `saved` was 487 s, two cycles, outside the robot's own outages (seed 44004).
 
 **The new checks were wrong at first,** in five ways. They expected a sole copy that the audit had corrupted to be saved; 503 for a copy that it had just corrupted; `unheard_stations` in a claim that a satellite of 0.4.0 had relayed;
 a claim within 120 s of a station's upgrade, although another had died 5 minutes before; and no restart when an archive returns to a station that lost its index in the outage.
+
+**A satellite rightly took no upload for a whole pass** (seed 44012). One station was rebuilding its index when another was rolled back, so 76 of the satellite's 78 MB returned to custody as possible last copies.
+`first_payload` now excuses that, by the satellite's status: see [its review](loosened-checks.md#before-release-050).
 
 **Outside `tools.audit`,** each once, with scripts that are not in this repository:
 
@@ -569,6 +573,7 @@ a claim within 120 s of a station's upgrade, although another had died 5 minutes
 | `cairn-ingest --watch` stored 27 rasters under the audit's faults. It was killed 13 times, and its robot wiped and rolled back. | 0e2c4a62 | Each station ended with exactly the 65 ids of a run without faults. |
 | `build_map` meanwhile, on another robot and a station | 0e2c4a62 | 79 maps passed their check. Every drawn cell equalled that of the run without faults, and all 5,548 judgements of a saved hazard found its cell closed. The last maps were whole. |
 | The earlier load script, with 60 faults and 25 manifests (seed 44011) | 62281b1c | 56 of 57 checks passed. That of `lacks_history` predates `max_history_s`, and passes with it. |
+| 214 reproductions of earlier faults | 62281b1c | 213 pass, 13 of them once their set-up confirms the archive's directory. The other needs an unconfirmed one to be freed into; `tests/cases/mount_hides_unconfirmed_packs.py` replaces it. Those that need 0.1.0 or 0.2.0 were not run. |
 | The Python and C++ clients' tests of 0.4.0, with its command line, against 0.5.0 nodes | 0e2c4a62 | 103 of 104. The other requires the client's models to have every member of the schemas. |
 | 78 commands of 0.4.0, the operator's among them, against 0.5.0 nodes | 0e2c4a62 | All succeeded. |
 

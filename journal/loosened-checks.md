@@ -64,3 +64,4 @@ By a model that wrote none of these changes. A verdict rests on reading unless i
 | 56d4c255: the simulator stops a later connection on a beam at its contact's volume. | **Looser, and right** after a restart: the satellite cannot know what it had spent, and the emulator drops the same bytes. It also hides overspending after a mere reconnection. First connections are judged as before. |
 | f72606dd: two dashboard tests measure a shape again if a refresh has replaced it. | Yes. The limits are the same. |
 | 38736d59: after a loss, the cursor test repeats a listing that gets 503, once per peer. | Looser, and right: a station may catch up again at any news of its loss. What a cursor must return is unchanged. |
+| 2b9c7a64: the audit's `first_payload` excuses a satellite that is full of custody. Another model reviewed this one. | Looser, and right: promise 4 skips what the receiver has no space for. At the reviewer's request, it now needs a station's loss in the last two cycles, and under 437 KB free, not 900 KB. |

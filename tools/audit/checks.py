@@ -7,7 +7,16 @@ from datetime import datetime
 
 from .history import History
 from .record import DISK_FAULTS, INDEX_LOSS, LINK_FAULTS, NO_RESPONSE, STOP_FAULTS, Exchange, Json
-from .scenario import CYCLE_S, INTENT_EXPIRY_S, LARGE_PAYLOAD_BYTES, PIN_DURATION_S, ROBOTS, SATELLITES, SPEED, STATIONS
+from .scenario import (
+    CYCLE_S,
+    INTENT_EXPIRY_S,
+    ORDINARY_PAYLOAD_BYTES,
+    PIN_DURATION_S,
+    ROBOTS,
+    SATELLITES,
+    SPEED,
+    STATIONS,
+)
 
 Verdicts = Iterator[tuple[bool, object]]
 """Whether the promise was kept, and the evidence to print if it was not."""
@@ -155,9 +164,9 @@ def check_pinned_payloads(history: History) -> Verdicts:
 
 
 def is_full_of_custody(status: Json) -> bool:
-    """Returns whether a node would lack the space for the largest payload even without its cache."""
-    storage = status["storage"]
-    return bool(storage["custody_bytes"] + storage["partial_bytes"] + LARGE_PAYLOAD_BYTES > storage["capacity_bytes"])
+    """Returns whether a node would lack the space for one ordinary payload per robot, even without its cache."""
+    storage, required_bytes = status["storage"], len(ROBOTS) * (ORDINARY_PAYLOAD_BYTES + MAX_OVERHEAD_BYTES)
+    return bool(storage["custody_bytes"] + storage["partial_bytes"] + required_bytes > storage["capacity_bytes"])
 
 
 def check_first_payload(history: History) -> Verdicts:
@@ -184,11 +193,15 @@ def check_first_payload(history: History) -> Verdicts:
             for reply in statuses
             if reply.node == satellite and reply.status == 200 and contact.start_s < reply.end_s < deadline_s
         }
+        follows_loss = any(
+            history.list_faults(station, contact.start_s - 2 * CYCLE_S, deadline_s, (*DISK_FAULTS, INDEX_LOSS))
+            for station in STATIONS
+        )
         for page in pages:
             if page.node == satellite and page.status == 200 and page.end_s > contact.start_s:
                 has_upload = any(header["source"] == robot for header in page.response["headers"])
                 if has_upload or page.start_s > deadline_s:
-                    yield has_upload or are_full == {True}, contact
+                    yield has_upload or (follows_loss and are_full == {True}), contact
                     break
 
 

@@ -123,7 +123,10 @@ class Clients:
 
     def put_observations(self, robot: str, random: Random) -> None:
         for index, time_s in enumerate(self.iterate_until(LOAD_END_S, 4), start=1):
-            size_bytes = scenario.LARGE_PAYLOAD_BYTES if random.random() < 0.015 else random.randint(2_000, 100_000)
+            is_large = random.random() < 0.015
+            size_bytes = (
+                scenario.LARGE_PAYLOAD_BYTES if is_large else random.randint(2_000, scenario.ORDINARY_PAYLOAD_BYTES)
+            )
             payload = random.randbytes(size_bytes)
             header = describe_payload(payload) | {
                 "source": robot,

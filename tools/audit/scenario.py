@@ -26,6 +26,7 @@ DEAD_STATION = STATIONS[0]
 BEAM_BPS = 800_000
 """Half of what the four robots' contacts carry together."""
 BUDGET_ROBOT = ROBOTS[1]
+ORDINARY_PAYLOAD_BYTES = 100_000
 LARGE_PAYLOAD_BYTES = 900_000
 """It exceeds an eighth of a pass, so it travels in ranges."""
 BUDGET_BYTES = 8_000_000
