@@ -139,17 +139,26 @@ pub fn read_events(path: &Path) -> io::Result<Vec<LoggedEvent>> {
 
 /// Returns the JSON lines of the log at `path`, without any that a crash or a full disk truncated.
 pub fn read_lines<T: DeserializeOwned>(path: &Path) -> io::Result<Vec<T>> {
-    let mut values = Vec::new();
-    for line in BufReader::new(File::open(path)?).split(b'\n') {
-        let line = line?;
+    parse_lines(BufReader::new(File::open(path)?))
+}
+
+fn parse_lines<T: DeserializeOwned>(mut reader: impl BufRead) -> io::Result<Vec<T>> {
+    let (mut values, mut line) = (Vec::new(), Vec::new());
+    loop {
+        line.clear();
+        reader.read_until(b'\n', &mut line)?;
+        // The file may end inside a write that is in progress. Reading on would take the rest of that line for a new one.
+        let is_last = line.pop_if(|byte| *byte == b'\n').is_none();
         match serde_json::from_slice(&line) {
             Ok(value) => values.push(value),
             // After a power loss, blocks that were never written read as zeros.
             Err(error) if error.is_eof() || line.contains(&0) => {}
             Err(error) => return Err(error.into()),
         }
+        if is_last {
+            return Ok(values);
+        }
     }
-    Ok(values)
 }
 
 /// Opens a log of lines for appending. If `is_synced`, each write is durable when it returns.
@@ -205,6 +214,21 @@ impl EventLog {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Each read returns the next part. An empty part is the end of a file that then grows.
+    struct GrowingFile(std::array::IntoIter<&'static str, 3>);
+
+    impl io::Read for GrowingFile {
+        fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+            self.0.next().unwrap_or_default().as_bytes().read(buffer)
+        }
+    }
+
+    #[test]
+    fn reader_ignores_a_line_that_is_being_written() {
+        let file = GrowingFile(["[1]\n[2,", "", "3]\n"].into_iter());
+        assert_eq!(parse_lines::<Vec<u32>>(BufReader::new(file)).unwrap(), [[1]]);
+    }
 
     #[test]
     fn restart_after_a_truncated_line_keeps_all_complete_events() {
