@@ -3,7 +3,7 @@
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::support::*;
 
@@ -13,6 +13,18 @@ fn read_status(stream: &mut TcpStream) -> String {
     let mut line = [0; 12];
     stream.read_exact(&mut line).unwrap();
     String::from_utf8_lossy(&line[9..]).into()
+}
+
+/// Returns once the node has read all that was written to `stream`, of which the kernel buffers megabytes.
+fn wait_until_read(stream: &TcpStream) {
+    let [local, peer] = [stream.local_addr(), stream.peer_addr()].map(|it| format!(":{:04X}", it.unwrap().port()));
+    // An established socket, with empty send and receive queues.
+    let is_drained = |row: &&str| row.contains(&local) && row.contains(&peer) && row.contains(" 01 00000000:00000000 ");
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while std::fs::read_to_string("/proc/net/tcp").unwrap().lines().filter(is_drained).count() < 2 {
+        assert!(Instant::now() < deadline, "the node has not read the request");
+        std::thread::sleep(Duration::from_millis(20));
+    }
 }
 
 #[tokio::test]
@@ -78,6 +90,7 @@ async fn a_put_takes_the_space_of_a_slow_upload() {
     slow_put.read_exact(&mut [0; 25]).unwrap();
     // Its average rate is high, but it never finishes.
     slow_put.write_all(&vec![1; 16_000_000]).unwrap();
+    wait_until_read(&slow_put);
     let mut trickle = slow_put.try_clone().unwrap();
     std::thread::spawn(move || {
         (0..600).try_for_each(|_| trickle.write_all(b"x").map(|()| std::thread::sleep(Duration::from_millis(100))))

@@ -109,7 +109,13 @@ async fn a_running_node_of_any_role_serves_its_payloads_again_when_their_file_re
                 tokio::time::sleep(std::time::Duration::from_millis(100)).await;
             }
         }
-        assert_eq!(client.get_status().await.unwrap().observation_count, expected_count, "{name}");
+        // The store serves a restored payload before the state machine, which writes the status, has heard of it.
+        while let count = client.get_status().await.unwrap().observation_count
+            && count != expected_count
+        {
+            assert!(std::time::Instant::now() < deadline, "{name}: count {count}, expected_count {expected_count}");
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
     };
     futures_util::future::join_all(["robot", "satellite", "north"].map(check_node)).await;
 }
