@@ -11,9 +11,23 @@ Speed 5 and payload scale 0.01, on one machine of 32 cores that also ran builds 
 | Simulated at scale 0.01 | 0.276 | 0.757 | 923 |
 | Real processes | 0.198 | 0.751 | 338 |
 
-Four causes, of which none was in the nodes:
+We found four causes:
 
 - **The launcher omitted the first 10 s of requests.** Writing 1,000 clock files outlasted the delay before the start, and a filter for hosts that resume dropped all earlier requests: 399 puts, and every intent that is declared at time 0.
   The report showed 0.052 of the value as "demand not predicted", against 0.002. One host now omits nothing, and writes the files in parallel. No test forces that delay.
 - **The checker assumed that a query is sent at its entry's time.** The client was up to 3.9 real seconds late, and a robot's own put, which preceded the query, counted as "not stored". Answers now have `sent_s`.
-- **The beam was too narrow for control messages, which do not scale.** It had 190 kbit/s for up to 418 robots. Even at 82 Mbit/s, or 2 kbit/s per robot after scaling, urgent messages filled it for nine minutes.
+- **The simulator charged a beam one ACK every 30 ms,** even if two packets arrived in a second. That is 19 kbit/s of a scaled link's 20. It caused 9 late first payloads with a wide beam, and there were none without a beam.
+- **Urgent messages starved first payloads.** Control messages do not scale, and up to 418 robots share one satellite. See below.
+
+## Urgent messages and first payloads
+
+A beam served all links' urgent messages before any other byte. With 418 links, those filled it: 136 robots waited six minutes at 82 Mbit/s, which is 2 kbit/s each after scaling.
+We first took that for a limit of capacity, and widened the beam to 250 Mbit/s. After the ACK fix, 23 robots still waited 30 s there, so the order was at fault too. We suspect the offers of a joint plan, but did not count the messages by type.
+
+| Option | Result |
+| --- | --- |
+| First payloads in the rounds of urgent messages | Not built: at the start of each crowded pass, every reply would wait for a packet of each link |
+| A fixed quarter of each tick | Not built: a tick can be smaller than a packet |
+| A quarter, once urgent messages have filled the beam for 16 packets | Chosen. Simulated at 250 Mbit/s, the latest first payload came after 11 s in place of 30, and recall was 0.410 against 0.411. |
+
+A beam that urgent messages do not fill is divided as before.

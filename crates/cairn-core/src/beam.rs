@@ -23,6 +23,10 @@ mod tests;
 const QUANTUM_BYTES: f64 = 1500.0;
 /// What bulk messages get of the bytes that urgent ones leave, while payloads wait too.
 const BULK_SHARE: f64 = 0.5;
+/// Once urgent messages have filled the beam for this many bytes, first payloads get one byte for every
+/// [`URGENT_BYTES_PER_FIRST_BYTE`] of theirs (promise 4). The offers of hundreds of links can fill it for minutes.
+const MAX_URGENT_RUN_BYTES: f64 = 16.0 * QUANTUM_BYTES;
+const URGENT_BYTES_PER_FIRST_BYTE: f64 = 3.0;
 
 /// The wire bytes of one acknowledgement of the transport, which on a beam covers many packets and so some gaps.
 pub const ACK_BYTES: f64 = 72.0;
@@ -211,6 +215,8 @@ pub struct BeamDivider {
     last_peers: [Option<NodeId>; 3],
     /// What bulk messages have taken beyond their share, because lanes end a tick on a whole packet.
     bulk_lead_bytes: f64,
+    /// What urgent messages have taken of consecutive ticks that they filled, and first payloads have not yet matched.
+    urgent_run_bytes: f64,
     /// The indexes of the requests with payloads. Kept to avoid an allocation per tick.
     payload_order: Vec<usize>,
 }
@@ -220,7 +226,7 @@ impl BeamDivider {
     /// result is negative if the last packet has exceeded them, and the driver subtracts that from the next tick.
     pub fn divide_bytes(&mut self, beam_bytes: f64, requests: &mut [BeamRequest]) -> f64 {
         requests.iter_mut().for_each(|request| request.allowed = LaneBytes::default());
-        let mut free_bytes = beam_bytes - self.serve_rounds(Tier::Urgent, beam_bytes, requests, false);
+        let mut free_bytes = beam_bytes - self.serve_urgent(beam_bytes, requests);
         let bulk_share_bytes = (BULK_SHARE * free_bytes - self.bulk_lead_bytes).min(free_bytes);
         let bulk_bytes = self.serve_rounds(Tier::Bulk, bulk_share_bytes, requests, true);
         free_bytes -= bulk_bytes;
@@ -230,6 +236,18 @@ impl BeamDivider {
         let lead_bytes = self.bulk_lead_bytes + bulk_bytes - BULK_SHARE * (bulk_bytes + payload_bytes);
         self.bulk_lead_bytes = lead_bytes.clamp(-QUANTUM_BYTES, QUANTUM_BYTES);
         free_bytes - self.serve_rounds(Tier::Bulk, free_bytes, requests, false)
+    }
+
+    /// Serves urgent messages, after the first payloads that they have delayed. Returns the bytes that it has allowed.
+    fn serve_urgent(&mut self, beam_bytes: f64, requests: &mut [BeamRequest]) -> f64 {
+        let owed_bytes = (self.urgent_run_bytes - MAX_URGENT_RUN_BYTES) / URGENT_BYTES_PER_FIRST_BYTE;
+        let first_budget_bytes = owed_bytes.min(beam_bytes);
+        let first_bytes = self.serve_rounds(Tier::FirstPayload, first_budget_bytes, requests, false);
+        let urgent_bytes = self.serve_rounds(Tier::Urgent, beam_bytes - first_bytes, requests, false);
+        let is_delaying = first_bytes + urgent_bytes >= beam_bytes && first_bytes >= first_budget_bytes;
+        let run_bytes = self.urgent_run_bytes + urgent_bytes - URGENT_BYTES_PER_FIRST_BYTE * first_bytes;
+        self.urgent_run_bytes = if is_delaying { run_bytes } else { 0.0 };
+        first_bytes + urgent_bytes
     }
 
     /// Returns the bytes that it has allowed.

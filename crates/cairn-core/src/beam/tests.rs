@@ -47,6 +47,18 @@ fn each_of_400_first_payloads_begins_within_one_round() {
 }
 
 #[test]
+fn first_payloads_get_a_quarter_of_a_beam_that_urgent_messages_would_fill() {
+    for tick_bytes in [400.0, 4000.0] {
+        let mut requests = [(1, [1e6, 0.0, 0.0], 0), (2, [0.0, 1e6, 1e6], 0), (3, [0.0, 0.0, 1e6], 1)]
+            .map(|(peer, waiting, turn)| create_request(peer, waiting, turn));
+        let totals = sum_ticks(&mut requests, tick_bytes, 3000);
+        let share = totals[1].payload / (3000.0 * tick_bytes);
+        assert!((share - 0.25).abs() < 0.02, "{share} at tick_bytes {tick_bytes}");
+        assert_eq!((totals[1].bulk, totals[2].payload), (0.0, 0.0));
+    }
+}
+
+#[test]
 fn bulk_messages_get_half_even_of_ticks_below_one_packet() {
     for tick_bytes in [400.0, 4000.0] {
         let mut requests = [0, 1, 2].map(|peer| create_request(peer, [0.0, 1e6, 0.0], 0)).to_vec();
