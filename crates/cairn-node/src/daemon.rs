@@ -36,6 +36,10 @@ use crate::run_sealing::seal_runs_continuously;
 use crate::scrub::{retry_reads_periodically, scrub_periodically};
 use crate::supersession::poll_supersession;
 
+/// How many of the links' tasks may run before the packet loop does again. A round wakes up to a few for each link. With
+/// tokio's default of 61, an overloaded loop would receive more than they store, and find nothing to send.
+const MAX_POLLS_PER_ROUND: u32 = 4096;
+
 /// A node without its HTTP API. Dropping it closes its links and stops its threads. The data directory is unlocked
 /// once every [`NodeHandle`] is dropped too.
 pub struct Daemon {
@@ -279,7 +283,22 @@ fn build_link_runtime(role: Role, has_archive: bool) -> io::Result<Runtime> {
     };
     Builder::new_current_thread()
         .max_blocking_threads(blocking_thread_count)
+        .event_interval(MAX_POLLS_PER_ROUND)
         .thread_name("cairn-link")
         .enable_all()
         .build()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tasks_of_all_links_run_between_two_rounds_of_an_overloaded_packet_loop() {
+        build_link_runtime(Role::Satellite, false).unwrap().block_on(async {
+            let tasks = Vec::from_iter((0..2000).map(|_| tokio::spawn(async {})));
+            tokio::task::yield_now().await;
+            assert_eq!(tasks.iter().filter(|task| task.is_finished()).count(), tasks.len());
+        });
+    }
 }

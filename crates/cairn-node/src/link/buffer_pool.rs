@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 /// QUIC frees a buffer only once all of it is acknowledged, and a slow link has only a few in flight.
 pub const BUFFER_BYTES: usize = 8 << 10;
 /// Links that open together finish their chunks together.
-const MAX_FREE_COUNT: usize = (16 << 20) / BUFFER_BYTES;
+const MAX_FREE_COUNT: usize = (64 << 20) / BUFFER_BYTES;
 
 pub static BUFFER_POOL: BufferPool = BufferPool::new();
 

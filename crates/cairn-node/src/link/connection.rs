@@ -14,7 +14,8 @@ use quinn_proto::{ConnectionError, ConnectionHandle, ConnectionStats, Dir, Event
 use tokio::sync::Notify;
 
 use super::profile::LinkProfile;
-use super::reassembly::{InputStream, ReceiveWindow};
+use super::reassembly::{InputStream, update_window};
+use super::receive_window::{ReceiveWindow, RoundTrips};
 
 /// The unidirectional streams of each side, in the order in which it opens them.
 #[derive(Clone, Copy)]
@@ -65,6 +66,11 @@ impl ConnectionState {
     /// Returns the bytes per real second to expect at most.
     pub fn get_peak_receive_rate(&self) -> f64 {
         self.window.get_peak_rate()
+    }
+
+    /// See [`ReceiveWindow::share_bytes`]. It applies from the next read.
+    pub fn set_window_share(&mut self, share_bytes: Option<f64>) {
+        self.window.share_bytes = share_bytes;
     }
 }
 
@@ -142,7 +148,7 @@ impl Connection {
         queue: Arc<WakeQueue>,
     ) -> Self {
         let inputs = [0, 1].map(|index| InputStream::new(StreamId::new(!quic.side(), Dir::Uni, index)));
-        let window = ReceiveWindow::new(profile);
+        let window = ReceiveWindow::new(profile, RoundTrips::default(), Instant::now());
         let state =
             ConnectionState { quic, has_handshake_data: false, is_connected: false, error: None, inputs, window };
         let waker = ConnectionWaker { handle, queue };
@@ -221,8 +227,8 @@ impl Connection {
     /// Sizes the receive window by the `profile` of the authenticated peer.
     pub fn restart_window(&self, profile: LinkProfile) {
         let ConnectionState { quic, window, .. } = &mut *self.shared().lock();
-        *window = ReceiveWindow::new(profile);
-        window.widen_window(quic, 0.0);
+        *window = ReceiveWindow::new(profile, RoundTrips::from_connection(quic), Instant::now());
+        update_window(quic, window);
         self.shared().waker.wake();
     }
 

@@ -26,6 +26,7 @@ mod page_purge;
 mod profile;
 mod rate;
 mod reassembly;
+mod receive_window;
 mod receiver;
 mod resolver;
 mod sender;

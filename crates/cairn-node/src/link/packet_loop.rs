@@ -88,6 +88,7 @@ pub struct PacketLoop {
     beam_link_count: usize,
     speed: f64,
     tick: Tick,
+    window_share_bytes: Option<f64>,
     page_purge: PagePurge,
     round_at: Instant,
     receive_buffer: Box<[u8]>,
@@ -123,6 +124,7 @@ impl PacketLoop {
             beam_link_count: 0,
             speed,
             tick: Tick::default(),
+            window_share_bytes: None,
             page_purge: PagePurge::default(),
             round_at: Instant::now(),
             receive_buffer: vec![0; quinn_udp::BATCH_SIZE * MAX_MESSAGE_BYTES].into(),
@@ -352,6 +354,7 @@ impl PacketLoop {
         let mut visit = Visit {
             now,
             tick_period: self.tick.period,
+            window_share_bytes: self.window_share_bytes,
             endpoint: &mut self.endpoint,
             sockets: &mut self.sockets,
             inboxes: &mut self.inboxes,
@@ -418,6 +421,7 @@ impl PacketLoop {
         }
         let buffer_bytes = self.sockets.iter_mut().map(|socket| socket.receive_buffer_bytes).min().unwrap_or(0);
         self.page_purge.set_immediate(load.is_slow_crowd());
+        self.window_share_bytes = load.compute_window_share_bytes();
         self.tick = Tick::new(&load, buffer_bytes, self.speed);
         if self.sockets.iter_mut().any(|socket| socket.is_blocked()) { due_at.min(retry_at) } else { due_at }
     }

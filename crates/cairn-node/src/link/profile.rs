@@ -302,8 +302,13 @@ impl LinkProfile {
 
     /// Returns the bytes that the peer may send beyond those that this node has read, at `rate`.
     pub fn compute_receive_window_bytes(&self, rate: f64, rtt: Duration) -> f64 {
+        (1.5 * self.compute_required_receive_window_bytes(rate, rtt)).clamp(256e3, MAX_WINDOW_BYTES)
+    }
+
+    /// Returns the receive window that carries `rate` while this node keeps up with its links.
+    pub fn compute_required_receive_window_bytes(&self, rate: f64, rtt: Duration) -> f64 {
         let ack_hold = if self.is_on_own_beam() { self.get_max_ack_hold() } else { Duration::ZERO };
-        (3.0 * self.compute_window_bytes(rate, rtt + ack_hold)).clamp(256e3, MAX_WINDOW_BYTES)
+        2.0 * self.compute_window_bytes(rate, rtt + ack_hold)
     }
 
     /// Returns the round trips after which an overtaken packet counts as lost.

@@ -1,4 +1,4 @@
-//! Reads a QUIC stream in order, and sizes the connection's receive window from the rate that arrives.
+//! Reads a QUIC stream in order.
 //!
 //! quinn closes a connection when a stream has over 1,024 gaps, which a fast, lossy link with a long round trip reaches
 //! within a second. So chunks are taken from quinn as they arrive, and wait here for the gaps before them.
@@ -9,13 +9,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::task::{Context, Poll, Waker};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use quinn_proto::{Connection, ReadError, StreamId, VarInt};
 
 use super::connection::Stream;
-use super::profile::LinkProfile;
+use super::receive_window::{ReceiveWindow, RoundTrips};
 
 /// Bounds the bytes that wait behind a gap. It is 14 s of a 150 Mbit/s link.
 const MAX_WAITING_BYTES: usize = 256 << 20;
@@ -23,7 +23,8 @@ const MAX_WAITING_BYTES: usize = 256 << 20;
 const MIN_CHUNK_COST_BYTES: usize = 1024;
 /// Beyond this, waiting chunks are copied too. A peer could pad its packets so that each keeps a whole buffer allocated.
 const MAX_SHARED_WAITING_BYTES: usize = 256 << 10;
-const MIN_MEASUREMENT_PERIOD: Duration = Duration::from_millis(100);
+/// A window of up to this size has too few packets for the gaps at which quinn closes the connection.
+const MAX_UNDRAINED_WINDOW_BYTES: usize = 512 << 10;
 
 /// Puts chunks that do not overlap in order.
 #[derive(Default)]
@@ -78,63 +79,11 @@ impl Reassembler {
     }
 }
 
-/// The flow control of one connection. The window only grows.
-pub struct ReceiveWindow {
-    profile: LinkProfile,
-    measured_since: Instant,
-    period: Duration,
-    byte_count: usize,
-    /// Bytes per real second: the highest of any period, or the published rate.
-    peak_rate: f64,
-    window_bytes: f64,
-    /// Whether the reader of payloads has waited for the peer in this period. Otherwise a wider window would only hold a
-    /// longer backlog, and an overloaded node measures long round trips.
-    has_reader_waited: bool,
-    is_reader_waiting: bool,
-}
-
-impl ReceiveWindow {
-    pub fn new(profile: LinkProfile) -> Self {
-        Self {
-            profile,
-            measured_since: Instant::now(),
-            period: MIN_MEASUREMENT_PERIOD,
-            byte_count: 0,
-            peak_rate: profile.receive_rate,
-            window_bytes: 0.0,
-            has_reader_waited: true,
-            is_reader_waiting: true,
-        }
-    }
-
-    pub fn get_peak_rate(&self) -> f64 {
-        self.peak_rate
-    }
-
-    fn record_bytes(&mut self, quic: &mut Connection, byte_count: usize, now: Instant) {
-        self.byte_count += byte_count;
-        let elapsed = now.saturating_duration_since(self.measured_since);
-        if elapsed >= self.period {
-            let rate = std::mem::take(&mut self.byte_count) as f64 / elapsed.as_secs_f64();
-            self.measured_since = now;
-            self.peak_rate = self.peak_rate.max(rate);
-            if std::mem::replace(&mut self.has_reader_waited, self.is_reader_waiting) {
-                self.widen_window(quic, rate);
-            }
-        }
-    }
-
-    /// A receiver that is slower than its link keeps the whole window in memory. So the published rate counts only with the
-    /// least round trip, which no queue inflates.
-    pub fn widen_window(&mut self, quic: &mut Connection, rate: f64) {
-        self.period = quic.rtt().max(MIN_MEASUREMENT_PERIOD);
-        let published_bytes = self.profile.compute_receive_window_bytes(self.profile.receive_rate, quic.min_rtt());
-        let window_bytes = self.profile.compute_receive_window_bytes(rate, quic.rtt()).max(published_bytes);
-        if window_bytes > self.window_bytes {
-            self.window_bytes = window_bytes;
-            quic.set_receive_window(VarInt::from_u32(window_bytes as u32));
-        }
-    }
+/// Passes any change of `window` to `quic`. Returns whether it has widened, which QUIC then announces.
+pub fn update_window(quic: &mut Connection, window: &mut ReceiveWindow) -> bool {
+    let previous_bytes = window.get_window_bytes();
+    window.poll_change().into_iter().for_each(|window_bytes| quic.set_receive_window(VarInt::from_u32(window_bytes)));
+    window.get_window_bytes() > previous_bytes
 }
 
 /// One of the peer's streams, and the read that is in progress on it.
@@ -157,8 +106,8 @@ impl InputStream {
         self.read_length = length;
     }
 
-    /// Takes the chunks that the read needs. While there are gaps it takes up to a window, so that they do not pile up in
-    /// quinn. Returns whether QUIC has a new window to announce.
+    /// Takes the chunks that the read needs. While a wide window has gaps it takes up to that window more, so that they do
+    /// not pile up in quinn. Returns whether QUIC has a new window to announce.
     pub fn take_chunks(&mut self, quic: &mut Connection, window: &mut ReceiveWindow, now: Instant) -> bool {
         if !self.needs_chunk(window) {
             return false;
@@ -184,16 +133,17 @@ impl InputStream {
         }
         let has_new_window = chunks.finalize().should_transmit();
         if self.id.index() == Stream::Payload as u64 {
-            window.is_reader_waiting = !self.is_read_finished();
-            window.has_reader_waited |= window.is_reader_waiting;
+            window.set_reader_waiting(!self.is_read_finished());
         }
-        window.record_bytes(quic, taken_bytes, now);
-        has_new_window
+        window.record_bytes(taken_bytes, RoundTrips::from_connection(quic), now);
+        update_window(quic, window) || has_new_window
     }
 
     fn needs_chunk(&self, window: &ReceiveWindow) -> bool {
         let Reassembler { ready_bytes, waiting, .. } = &self.reassembler;
-        let drains_gaps = !waiting.is_empty() && *ready_bytes < self.read_length + window.window_bytes as usize;
+        let window_bytes = window.get_window_bytes();
+        let may_pile_up = !waiting.is_empty() && window_bytes > MAX_UNDRAINED_WINDOW_BYTES;
+        let drains_gaps = may_pile_up && *ready_bytes < self.read_length + window_bytes;
         self.end.is_none() && (*ready_bytes < self.read_length || drains_gaps)
     }
 

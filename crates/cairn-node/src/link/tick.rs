@@ -22,6 +22,8 @@ const HELD_TICK_COUNT: u32 = 2;
 const MAX_BUFFER_SHARE: f64 = 0.2;
 const MIN_CROWD_CONNECTION_COUNT: u32 = 24;
 const MAX_CROWD_RATE: f64 = 40e6;
+/// The budget for the receive windows of a crowd. A fast link, or one with a long round trip, exceeds its share.
+const CROWD_WINDOW_BYTES: f64 = 32e6;
 
 /// The open connections. Rates are in bytes per real second.
 #[derive(Default)]
@@ -42,6 +44,12 @@ impl Load {
     /// Returns whether there are many connections, and none is much faster than a feeder link.
     pub fn is_slow_crowd(&self) -> bool {
         self.connection_count >= MIN_CROWD_CONNECTION_COUNT && self.max_rate <= MAX_CROWD_RATE
+    }
+
+    /// Returns each connection's share of the memory for receive windows, if they are a crowd.
+    pub fn compute_window_share_bytes(&self) -> Option<f64> {
+        let is_crowd = self.connection_count >= MIN_CROWD_CONNECTION_COUNT;
+        is_crowd.then(|| CROWD_WINDOW_BYTES / f64::from(self.connection_count))
     }
 }
 

@@ -31,6 +31,7 @@ pub struct Visit<'a> {
     pub beam: Option<&'a mut BeamShaper>,
     pub tick_period: Duration,
     pub ack_interval: Duration,
+    pub window_share_bytes: Option<f64>,
     pub buffer: &'a mut Vec<u8>,
 }
 
@@ -110,6 +111,7 @@ impl Slot {
     pub fn visit_connection(&mut self, visit: &mut Visit, grant: Option<&BeamRequest>) {
         let (connection, now) = (self.connection.clone(), visit.now);
         let mut state = connection.lock();
+        state.set_window_share(visit.window_share_bytes);
         self.events.drain(..).for_each(|event| state.quic.handle_event(event));
         self.events.shrink_to(RETAINED_EVENT_COUNT);
         if state.quic.poll_timeout().is_some_and(|timeout_at| timeout_at <= now) {
