@@ -103,6 +103,7 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [One scheduler per link](link-scheduler.md)
 - [The start of a crowded pass](crowded-passes.md)
 - [One packet loop for all links](packet-loop.md)
+- [A saturated satellite](saturated-satellite.md)
 - [The daemon's beam, and the ACKs of uploads](beam-acknowledgements.md)
 - [Many robots on one radio channel](shared-radio.md)
 - [Saving for a robot whose satellite radio has failed](stranded-robots.md)

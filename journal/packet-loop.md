@@ -121,4 +121,4 @@ All three targets are still missed. Wrong guesses: that the pool would remove th
 
 A sampled heap profile of 180 robots had 68 MB live: about 22 of outgoing payload, 14 of incoming, 12 of the state machine, and the rest in QUIC and the tasks. The executable adds 28.
 So 100 MB needs less live payload too. The slack is spread over 40 size classes, in the pages of ten threads.
-Next, in this order: find what a saturated satellite holds, and why it sends less than it receives; fewer blocking threads; dropping committed payloads from the page cache, for the untouched pages.
+Next, in this order: find what a saturated satellite holds, and why it sends less than it receives; fewer blocking threads; dropping committed payloads from the page cache, for the untouched pages. [A later entry](saturated-satellite.md) has the first two.
