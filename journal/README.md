@@ -145,6 +145,7 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [The fault search](fault-search.md)
 - [The link emulator](link-emulator.md)
 - [A cluster on several hosts](multi-host-cluster.md)
+- [1,000 processes against the simulator](thousand-processes.md)
 - [Checking the promises](promise-checker.md)
 - [Fault tests on real processes](real-process-fault-tests.md)
 - [Recording a run](run-history.md)
@@ -413,6 +414,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A station that could not write kept claiming completeness](read-only-station-claims.md)
 - [A readmission revived the receipts of a replaced disk](readmission-revives-receipts.md)
 - [A restored station did not compare state with a readmitted one](readmitted-station-is-not-compared.md)
+- [A rebuilding station denied that it held a payload](rebuild-denies-payload.md)
 - [Rebuilding every station's index dropped recent pending headers](rebuild-drops-pending-headers.md)
 - [An index rebuild forgot a missing segment file](rebuild-forgets-missing-segment.md)
 - [A passing read error during a rebuild hid lost puts](rebuild-skips-unread-losses.md)

@@ -5,7 +5,7 @@
 With 8.2 Mbit/s divided equally between a satellite's robots, `field` scores 0.51 granted and 0.44 chosen in a prototype's runs of 400 robots for 12 hours, against 0.76 and 0.91 with a channel each.
 That prototype served the highest score on any link and reached 0.639 and 0.610, but charged nothing for control traffic, and gave the beam to one transfer at a time at no link's rate.
 
-All figures here are simulated: seed 1 of the shared generator, 400 robots for 12 hours, the stations merged into two, and "chosen" by the chooser that did not know beams. One run each; differences under 0.005 are noise.
+All figures here are simulated: seed 1 of the independent generator, 400 robots for 12 hours, the stations merged into two, and "chosen" by the chooser that did not know beams. One run each; differences under 0.005 are noise.
 
 ## The design
 

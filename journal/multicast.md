@@ -23,7 +23,7 @@ No control message changes. A driver names the robots that hear its group, and t
 | Payload per byte of the beam | 2.2 | 7.0 | 5.5 |
 | The prototype | 0.693 | 0.797 | |
 
-These runs had coded repair, and no price of contacts' volumes. The shared scorer's audit passed on traced runs of `beam-unicast` chosen, and of `beam` granted and chosen for the beam.
+These runs had coded repair, and no price of contacts' volumes. The independent scorer's audit passed on traced runs of `beam-unicast` chosen, and of `beam` granted and chosen for the beam.
 
 The prototype gave a slow robot a whole payload for nothing with the probability of its rate factor. Here it loses single packets, and a fifth of all passes are slow. Of a chosen plan's beam, 0.82 are source bytes, 0.04 packet headers,
 0.05 control traffic and 0.09 repairs. Only 3.5% of the source bytes repeat a payload within a sweep, so little is left for the order to gain. Discounting a robot's first minute, so that neighbours who rise later share its payloads, lost 0.001.
