@@ -281,7 +281,7 @@ impl LinkBudget {
         (self.multicast_bytes > 0 || self.takes_multicast()) && self.end_at.is_some_and(is_in_pass)
     }
 
-    /// Keeps the remaining time and volume, after the clock has stepped forward by `step_ms`.
+    /// Keeps the remaining time and volume, after the clock has stepped by `step_ms`.
     pub fn shift_times(&mut self, step_ms: i64) {
         self.delay_end(step_ms);
         self.created_at = self.created_at.saturating_add(step_ms);

@@ -505,6 +505,11 @@ impl LinkScheduler {
             self.budget.shift_times(gap_ms);
         } else if gap_ms < 0 {
             self.resends.shift_times(gap_ms);
+            // The step that corrects this one will shift the budget forward.
+            let previous_at = context.now.saturating_sub(gap_ms);
+            if -(gap_ms as f64) >= CLOCK_STEP_MS * context.config.speed && self.budget.is_multicast_pass(previous_at) {
+                self.budget.shift_times(gap_ms);
+            }
         }
         // While the clock was ahead, if only between two ticks, nothing has seemed to fit, and the link has seemed to stall.
         if std::mem::replace(&mut self.latest_used_at, context.now).saturating_sub(context.now) >= MIN_CLOCK_LEAD_MS {

@@ -168,10 +168,10 @@ fn assert_volume_bound(period: Range<f64>, kind: FaultKind) {
 
 #[test]
 fn contact_rate_bounds_what_a_rover_takes_whatever_the_clock_of_the_satellite() {
-    // The clock steps before the pass, or in it.
-    for start_s in [500.0, 630.0] {
-        for offset_s in [-590.0, -60.0, 15.0, 60.0, 590.0] {
-            assert_volume_bound(start_s..800.0, FaultKind::ClockSkew { offset_s });
+    // The clock steps before the pass, or once in it, or twice.
+    for period in [500.0..800.0, 630.0..800.0, 630.0..633.0] {
+        for offset_s in [-30_000.0, -590.0, -60.0, 15.0, 60.0, 590.0] {
+            assert_volume_bound(period.clone(), FaultKind::ClockSkew { offset_s });
         }
     }
 }
