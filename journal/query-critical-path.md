@@ -86,7 +86,7 @@ The seed was not used before. A row ends after 6 s, so a slow row of 0.4.0 has 2
 | Its CPU ms per query | 15.0, 14.7, 16.6 | 14.1, 14.1, 12.5 |
 | Backdated imports per second | 7,408, 5,767, 6,602 | 7,630, 6,543, 7,280 |
 
-The previous build was not in this comparison. Its figures are of another seed and machine, on which 0.4.0 was about a sixth faster.
+The previous build was not in this comparison. Its figures are of another seed and machine, on which 0.4.0 was about an eighth faster.
 
 ## What remains
 
