@@ -148,6 +148,7 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [1,000 processes against the simulator](thousand-processes.md)
 - [Checking the promises](promise-checker.md)
 - [Fault tests on real processes](real-process-fault-tests.md)
+- [Seven races in the tests of real processes](intermittent-tests.md)
 - [Recording a run](run-history.md)
 - [Generated scenarios that have something to score](scenario-generator.md)
 - [Modelling links without packets](simulator-links.md)
