@@ -210,7 +210,7 @@ def check_area_watches(history: History, exchanges: list[Exchange]) -> Verdicts:
         kept = {} if current.response["reset"] else {key: entries[key] for key in entries.keys() - removed_ids}
         entries = kept | changes
         states[current.response["cursor"]] = (current.start_s, entries)
-        if after.status == 200:
+        if before.status == after.status == 200:
             earlier, later = index_entries(before), index_entries(after)
             wrong_ids = {key for key in {*entries, *later} if earlier.get(key) == later.get(key) != entries.get(key)}
             if before.operation == "survey":
