@@ -36,7 +36,7 @@ The same run misses the guard, with 0.966. Robots upload as much as in `field`, 
 
 ## Late copies without terrestrial links
 
-`no-backbone` has 30 late observations on seed 7301, where 0.4.0 has 4; on seed 7302, 0.4.0 has 34. The three that the report names all had a route through robot-33 and satellite-48 to station-1, and were 13 to 140 s late. We did not trace them.
+`no-backbone` has 30 late observations on seed 7301, where 0.4.0 has 4; on seed 7302, 0.4.0 has 34. The three that the report names all had a route through robot-33 and satellite-48 to station-1, and were 13 to 140 s late. A [traced run](relay.md#a-window-that-outlasts-the-lag) of 0e2c4a62 has 54.
 
 ## Open failures
 

@@ -372,3 +372,21 @@ Changes within a row were not measured apart. At full size, recall went from 0.7
 We first tried to infer from the satellite which uploads were saved. Each correction left another case; asking the stations covers all of them.
 
 The last three rows had two further changes that were then dropped, since neither had a measured gain: `Busy` replies widened the offer window, and hubs withdrew replicated copies from a robot's queue.
+
+## A window that outlasts the lag
+
+One simulated, traced run of `no-backbone` at full size (seed 7301, 0e2c4a62) has 54 of 732,784 saved observations late under rule B, where a89e2df6 had 30. The three that the report names were 30 to 151 s late at station-1.
+Their route with room was one pass of robot-33 under satellite-48, at 153,360 s, while that satellite was also over station-1. Stations loaded them onto a dozen or more satellites, but the first to deliver them there came two cycles later.
+
+| The robot's uplink in that pass | Age, cycles | MB |
+| --- | --- | --- |
+| First uploads | Under 0.5 | 71 |
+| Copies for neighbours | Any | 6 |
+| Relays, **all of which every station already had** | 2.5 to 4 | 31 |
+| The three late observations, which were not sent | 0.2 to 1.2 | 0.15 |
+
+So the uplink was full, and its relays were useless. A robot has no receipts to judge by, and sends the ages of its relay window first. That window normally starts at 1.5 cycles or less, and later only if a station reports a lag of over 4.5 cycles.
+We infer that the report of the daily lag of 5.4 cycles was still in force after that lag had ended, as it was for the stations' loads above. We did not read the report in the run, or trace the other 51.
+
+**Not fixed.** A shorter life for such a report, or a part of each pass for the usual window, changes the order of all relays, and needs several full-size seeds to judge: this run alone took an hour of CPU time in the dev profile.
+We have no small scenario that shows it. The recall gate's `no-backbone` has none late.
