@@ -23,12 +23,16 @@ On a host with a load of 200, they failed 18 of 120 runs before the fix.
 
 The last two fixes cover each other on terrestrial links. The third matters through satellites, where the stale set lasted for a cycle and not for seconds. The second keeps a set true for a reader that gets it late.
 
-## Two more, found by reading
+## Three more, found by reading
 
 - **Receipts.** A station that lost its index can know a lost payload, and that only the silent station has a receipt for it. It still trusted the sets. It now stays unheard while it lacks the header of such a payload.
   It needs that receipt on its disk or from a peer, so this narrows the limit and does not end it.
 - **Two losses.** A state from after B's start stood for all that its author could give, even with a loss. But a rebuilding station lists nothing of its earlier payloads. So a rebuilding A and a wiped B were both repaired by C, and claims omitted hazards that were intact on A's disk.
   A state with a loss now counts only while neither station has unindexed packs.
+- **An earlier state.** A station that has a state of every other needs no repair, and that rule ignored partners. Through satellites, a state counts until the next one is due, so one from before the wipe sufficed.
+  If the satellite with the later state failed, and the partner died, the claims omitted their last hazards for good (simulated). That rule now waits for partners too.
+
+One suspicion did not reproduce. A state lists no headers of a stream of which its author holds no payload, so a full station might repair a wiped one ahead of those headers. With 399 hazards and links of 2 to 20 kbit/s, no simulated claim omitted one. We left it.
 
 ## Rejected
 
@@ -46,5 +50,7 @@ The same holds for a new fleet whose first station dies before another has start
 
 ## Tests
 
-`wiped_station_is_not_repaired_by_one_that_*` in `tests/simulator/claims.rs` (cairn-testbed), `header_repairs.rs` (cairn-core), and `rebuilding_station_and_its_wiped_partner_do_not_repair_each_other` on real processes. Each failed before its fix.
+The new `wiped_station_is_not_repaired_by_*` in `tests/simulator/claims.rs` (cairn-testbed), `header_repairs.rs` (cairn-core), and `rebuilding_station_and_its_wiped_partner_do_not_repair_each_other` on real processes. Each failed before its fix.
 The two tests that found the bug are unchanged.
+
+The test of the ring read `cairn_unheard_stations` once, and failed once under load. At its speed, a running station whose state is 0.3 real seconds late is unheard too, so it now polls the metric as it polls the status.

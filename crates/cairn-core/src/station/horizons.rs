@@ -355,8 +355,11 @@ impl Horizons {
     }
 
     /// Returns the most that this station may lack of any other's headers. If that is nothing, no loss of its own matters,
-    /// which is how the stations of a new fleet begin to claim.
+    /// which is how the stations of a new fleet begin to claim. A partner's state from before the start does not show that.
     pub fn get_uncompared(&self) -> HeaderLoss {
+        if self.awaits_partner {
+            return HeaderLoss::All;
+        }
         self.peers.values().map(|peer| peer.uncompared).max().unwrap_or(HeaderLoss::None)
     }
 

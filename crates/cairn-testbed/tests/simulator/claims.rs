@@ -218,6 +218,29 @@ fn wiped_station_is_not_repaired_by_one_that_heard_the_return_of_the_other_holde
     Checks::simulate(&add_lost_pair(scenario, 0.0), 2.0 * CYCLE_S).assert_results(4500.0..FOREVER, false);
 }
 
+/// Only a satellite that then fails knows what the two saved last. Another has an earlier state of the first station.
+#[test]
+fn wiped_station_is_not_repaired_by_an_earlier_state_whose_horizon_reaches_its_start() {
+    let mut scenario = build_fleet(2, &[], 5000.0);
+    scenario.contacts.iter_mut().filter(|it| it.node_a == SCOUT).for_each(|it| it.node_b = get_station(1));
+    let [ferry, late_ferry] = [(); 2].map(|()| add_ferry(&mut scenario));
+    add_passes(&mut scenario, ferry, get_station(1), 100.0);
+    add_passes(&mut scenario, ferry, get_station(0), 200.0);
+    for (period, station) in [(2100.0..2190.0, 0), (2750.0..2840.0, 1)] {
+        scenario.contacts.push(build_contact(period, get_station(station), late_ferry, 2_000_000));
+    }
+    scenario.contacts.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
+    for node in [SCOUT, ferry, get_station(0)] {
+        scenario = add_fault(scenario, node, 2700.0..FOREVER, FaultKind::Kill);
+    }
+    for node in [get_station(1), SATELLITE, ROVER] {
+        scenario = add_fault(scenario, node, 2700.0..2740.0, FaultKind::Wipe);
+    }
+    let checks = Checks::simulate(&scenario, 2.0 * CYCLE_S);
+    checks.assert_results(2000.0..2700.0, true);
+    checks.assert_results(4400.0..FOREVER, false);
+}
+
 #[test]
 fn second_wipe_does_not_forget_the_pair_that_ran_during_a_cut() {
     let mut scenario = build_fleet(4, &[(0, 1), (1, 2), (1, 3), (2, 3)], 9000.0);
