@@ -89,11 +89,13 @@ async fn ring_with_a_dead_station_claims_until_a_second_dies_and_again_with_a_hi
     let killed_at = fleet.get_time();
     wait_for_unheard(last, &["station-2", "station-3"]).await;
     assert_no_claim(rover, killed_at).await;
-    let metrics = reqwest::Client::new().get(format!("{}/metrics", last.get_url())).bearer_auth(last.get_token());
-    let metrics = metrics.send().await.unwrap().text().await.unwrap();
-    assert!(
+    // A running station is unheard too while the host delays its state by 0.3 real seconds.
+    let has_metrics = async || {
+        let request = reqwest::Client::new().get(format!("{}/metrics", last.get_url())).bearer_auth(last.get_token());
+        let metrics = request.send().await.unwrap().text().await.unwrap();
         metrics.contains("\ncairn_unheard_stations 2.0\n") && metrics.contains("\ncairn_max_unheard_stations 1.0\n")
-    );
+    };
+    wait_until("the metrics have two unheard stations and a limit of one", has_metrics).await;
 
     for arguments in [&["set-max-unheard-stations", "2"][..], &["publish"]] {
         let mut command = tokio::process::Command::new(EXECUTABLE);
