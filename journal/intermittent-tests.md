@@ -45,8 +45,8 @@ Whole suites with their default thread counts, mostly of 0e2c4a62 and 0349e659. 
 ## Starvation, which remains
 
 - **`faults`.** A pass lasts 0.6 real seconds. With round trips of hundreds of milliseconds it carries no payload, and up to 20 tests reach their timeout of 90 s.
-  With three sessions of five threads, which get more of the processors, all tests passed in 2 of 2 runs on the same busy machine.
-- **`cluster`.** Its runs are invalid once 1% of the packets are 100 ms late, and a first payload has a real second or less. In four separate sessions, the five
+  In three Unix process sessions of five threads each, which get more of the processors, all tests passed in 2 of 2 runs on the same busy machine.
+- **`cluster`.** Its runs are invalid once 1% of the packets are 100 ms late, and a first payload has a real second or less. In four process sessions, the five
   affected tests passed, and the longest lag that they printed was 33 ms.
 - **Four assertions failed once each, in runs with a stalled disk or mass timeouts.** Their causes are inferred. `chain_of_six_stations_…` relayed, as a station must once 0.3 real seconds of data wait.
   The puts of `uploads_of_a_dead_satellite_are_saved_under_overload` were too slow to overload. The scrub found the payload of `corrupt_top_ranked_observation_…` before the upload did.

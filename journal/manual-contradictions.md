@@ -38,3 +38,19 @@ The ROS page's installation lacked `pyproj`, so the bridge did not start; the te
 The API page did not say that the OpenAPI document needs a token, and the formats lacked `archive.json`. The systemd steps, S3, `ros2 run`, the fuzzers and the release packages were not run.
 
 **Test.** None for the sentences. `tests/test_tutorial.py` runs the tutorial.
+
+## A fresh clone of 0.5.0
+
+A model followed the README and the tutorial in a new clone of ac7f3717, with Rust 1.95, Python 3.11 and an empty virtual environment. These are real processes, one run each,
+on 32 cores with a load average of 90 to 240. The tutorial ran unchanged, in a network namespace of its own so that its ports were free.
+
+| Step | Result | Time |
+| --- | --- | --- |
+| `cargo install --locked --path crates/cairn`, with 6 jobs and `--root` | Installed | 12 minutes, and 27 CPU minutes |
+| `pip install './clients/python[terrain]'` | Installed its three commands | 48 s |
+| `cairn demo` | Kept every promise, with an entry recall of 0.82 | 53 s |
+| The tutorial's blocks, in one shell | All succeeded. `cairn-map` refused once for lack of a claim, as the page says. | 23 s |
+| The README's `put`, `query` and `cairn-ingest --watch`, and `examples/robot.py`, on the tutorial's `rover-2` | Succeeded once `CAIRN_URL` and `CAIRN_TOKEN` were set | |
+
+The README named neither the token, without which its query failed, nor the package that has `cairn-ingest`. The table of scripts described `.ci/run` as the two timing tools, because a row had been inserted above it.
+All three are corrected. A script found no broken link or anchor among the 1,400 in the Markdown files. `scripts/test` was not part of this run.
