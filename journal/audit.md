@@ -578,3 +578,25 @@ a claim within 120 s of a station's upgrade, although another had died 5 minutes
 | 78 commands of 0.4.0, the operator's among them, against 0.5.0 nodes | 0e2c4a62 | All succeeded. |
 
 The fixtures of `crates/cairn/tests/released` cover all four releases, each with an operator's directory and every role, and from 0.2.0 on an archive.
+
+Seed 3302 of the eleventh audit, at 24b17f2e, kept all 80 first payloads. It had 9 late intents, and its slowed client never reached the download budget, so that check missed its planted defect.
+
+### After the last fix
+
+Commit ac7f3717 (dev profile), on real processes with their data on tmpfs, two runs at a time, each unused seed once. The host's load average was 55 to 145 on 32 cores.
+**No run lost or altered an observation, released one early, or made a false claim. Three of seven passed every check; the other four failed only limits of time.**
+
+| Seed | Terrestrial links, variant | Result |
+| --- | --- | --- |
+| 44101 | All; beam, keys, indexes, object storage | Passed |
+| 44102 | All; upgrade from 0.4.0, dead station, S3 | Passed |
+| 44103 | None; beam, keys | **Failed:** 1 late intent, and 1 listed payload of 3,205 got 404. Its query's reply took 4.8 real seconds, as did requests to other nodes, and the payload was deleted after its pin of 3 s. |
+| 44104 | Two; object storage, indexes | **Failed:** 7 late queries and 3 late intents. At the three times that we examined, requests to all ten nodes were late. |
+| 44105 | Two; upgrade from 0.4.0 | **Failed:** 1 first payload of 80 came after 21.6 s. The satellite was the one left on 0.4.0, and the upload followed its [deferred deletions](deferred-deletions-stop-uploads.md) within a second. |
+| 44107 | None; beam, keys, indexes | **Failed:** 1 first payload of 87 was not listed in 20 s. By the event log it began after 8.6 s and was stored after 14.3 s, so the promise held. Why the listing took a further half of a real second was not traced. |
+| 44108 | Two; beam, indexes, object storage | Passed |
+
+Stalls of all ten nodes' requests at once may be the audit's own process, not only the host. Seeds 44107 and 44108 ran without Python's garbage collector, and had no late query or intent; two runs do not establish that cause.
+
+On the same commit, ingest and the map under faults (seed 44106) ended with exactly the 69 expected ids on each station. None of 88 verified maps had a wrong cell or an open hazard, in 8,049 judgements. The 78 commands of 0.4.0 succeeded again.
+Its Python tests and the 214 reproductions were not repeated.

@@ -65,3 +65,7 @@ By a model that wrote none of these changes. A verdict rests on reading unless i
 | f72606dd: two dashboard tests measure a shape again if a refresh has replaced it. | Yes. The limits are the same. |
 | 38736d59: after a loss, the cursor test repeats a listing that gets 503, once per peer. | Looser, and right: a station may catch up again at any news of its loss. What a cursor must return is unchanged. |
 | 2b9c7a64: the audit's `first_payload` excuses a satellite that is full of custody. Another model reviewed this one. | Looser, and right: promise 4 skips what the receiver has no space for. At the reviewer's request, it now needs a station's loss in the last two cycles, and under 437 KB free, not 900 KB. |
+| 956f395e: two storage tests wait for the node to read a request, and to count a restored payload. | Yes. The expected values are the same, and the count is due by the existing deadline. |
+| f3795c31: an event log's reader stops at an unterminated line. | Yes. A damaged whole line still fails. |
+| ac7f3717: the ring test polls its metrics. | Slightly looser: a wrong count passes if the right one follows. The status must still name both stations, and no claim may be made. |
+| 0349e659: the checker judges what an answer lists by the time at which the query was sent. | Yes. The old time was wrong for a late client. An observation that was stored after the reply still fails, as its test shows. |
