@@ -34,6 +34,14 @@ The last two fixes cover each other on terrestrial links. The third matters thro
 
 One suspicion did not reproduce. A state lists no headers of a stream of which its author holds no payload, so a full station might repair a wiped one ahead of those headers. With 399 hazards and links of 2 to 20 kbit/s, no simulated claim omitted one. We left it.
 
+## A failed commit after an index loss
+
+A start that finds payloads lost counts as wiped only if the header table has never been written. We suspected that a kill between the table's first write and the commit of that loss would hide it.
+A kill alone cannot: the commit is the start's first, and the store's queue keeps it ahead of the write. But if that commit fails, its retry waits 2 s, and the table's first checkpoint can succeed meanwhile.
+After a kill in that interval, the station took the loss for a small one, and claimed the retention period with only the other holder unheard (a unit test in `header_repairs.rs`; not tried on real processes).
+
+The table's own writes now wait until that commit is durable. Suspending them only after a failure would be too late, because a write can already be queued. Suspending them at every start would change the timing of starts without a loss.
+
 ## Rejected
 
 | Option | Why not |

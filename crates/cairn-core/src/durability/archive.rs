@@ -175,6 +175,8 @@ pub struct Archive {
     unchecked_streams: Vec<StreamId>,
     /// [`RestoredArchive::has_new_header_table`], until the first check of `unchecked_streams`.
     has_new_header_table: bool,
+    /// See [`Self::has_uncommitted_header_loss`].
+    has_uncommitted_header_loss: bool,
     /// The read of retired streams in progress.
     lookup: Option<Lookup>,
     is_lookup_failing: bool,
@@ -229,6 +231,7 @@ impl Archive {
             failing_stations: BTreeSet::new(),
             unchecked_streams: live_streams,
             has_new_header_table: restored.has_new_header_table,
+            has_uncommitted_header_loss: false,
             lookup: None,
             is_lookup_failing: false,
             has_opened_link: false,
@@ -486,6 +489,7 @@ impl Archive {
             // Other losses leave the recent headers in the table. For its claims, this station now counts as wiped.
             self.incarnations.announce_rollback(self.entropy.generate_nonce());
             self.counted_states = CountedStates::default();
+            self.has_uncommitted_header_loss = true;
         }
         if !losses.is_empty() {
             self.missing.insert_aliases(&losses);
@@ -546,6 +550,7 @@ impl Archive {
 
     /// Returns whether the transaction has made new receipts durable.
     pub fn finish_commit(&mut self, is_durable: bool, now: Timestamp) -> bool {
+        self.has_uncommitted_header_loss &= !is_durable;
         let receipts = self.issuer.finish_commit(is_durable);
         let has_receipts = !receipts.is_empty();
         // The first round after a start or a loss has every outdated live stream.

@@ -112,6 +112,8 @@ pub struct HeaderExchange {
     last_id: u32,
     /// Copies of payloads' headers wait for a tick or a new link, so that one write takes several.
     is_copy_due: bool,
+    /// See [`Self::set_table_writes_suspended`].
+    has_suspended_table_writes: bool,
     grouping: Grouping,
     recent_requests: RecentRequests,
     checkpoint_timer: Timer,
@@ -141,6 +143,7 @@ impl HeaderExchange {
             waiting_tick_count: 0,
             last_id: 0,
             is_copy_due: false,
+            has_suspended_table_writes: false,
             grouping: Grouping::default(),
             recent_requests: RecentRequests::default(),
             checkpoint_timer: Timer::default(),
@@ -291,6 +294,11 @@ impl HeaderExchange {
     /// Withdraws a station's claims for as long as its manifest may be old.
     pub fn set_claims_suspended(&mut self, is_suspended: bool, now: Timestamp) {
         self.table.set_claims_suspended(is_suspended, now);
+    }
+
+    /// Defers the table's own writes, so that its stored state stays unchanged. Received batches are still written.
+    pub fn set_table_writes_suspended(&mut self, is_suspended: bool) {
+        self.has_suspended_table_writes = is_suspended;
     }
 
     /// Returns the streams of a station's `held` that may not retire yet. A start reads only the payloads of live streams,
@@ -550,7 +558,9 @@ impl HeaderExchange {
         let sends_claims = self.settings.role == Role::Station && self.links.values().any(HeaderLink::sends_claims);
         // After a burst of puts, waiting for the tick would only let the copies pile up.
         let may_copy = self.is_copy_due || (self.settings.role == Role::Robot && self.table.copies().has_full_write());
-        if let Some((write, change)) = self.table.start_write(&self.rules, may_copy, sends_claims, now) {
+        if !self.has_suspended_table_writes
+            && let Some((write, change)) = self.table.start_write(&self.rules, may_copy, sends_claims, now)
+        {
             self.apply_change(change, None);
             actions.push(Action::WriteHeaders { id: self.generate_id(), write });
         }

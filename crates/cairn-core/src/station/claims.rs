@@ -180,6 +180,7 @@ pub fn apply_changes(
         }
         changes.into_iter().for_each(|change| apply_change(services, candidates, backlog, change));
     }
+    services.headers.set_table_writes_suspended(archive.has_uncommitted_header_loss());
     if let Some(selection) = archive.poll_lookup() {
         services.actions.push(Action::LoadRetired { request: RetiredRequest::Archive, selection });
     }

@@ -8,6 +8,7 @@ use cairn_model::Timestamp;
 use cairn_model::alias::{AliasSet, EncodedStream};
 use cairn_model::claim::{Incarnations, Receipt};
 use cairn_model::fleet::{Member, NodeId, Role};
+use cairn_model::header_storage::{HeaderWrite, RestoredHeaders};
 use cairn_model::item::{ByteRange, Item};
 use cairn_model::message::{Message, Offer, OfferEntry, OfferStatus, RecordList, Reply};
 use cairn_model::record::{Record, RecordKey, RecordKind};
@@ -59,6 +60,10 @@ pub struct Harness {
     outboxes: BTreeMap<NodeId, Vec<Bytes>>,
     /// Whether the disk answers [`Action::Load`], with the items of [`create_item`].
     pub answers_loads: bool,
+    /// Whether every [`Action::Commit`] fails, and leaves the disk unchanged.
+    pub fails_commits: bool,
+    /// The header table's marks and state on disk. With `None` they are not kept, so each restart has a new table.
+    pub headers: Option<RestoredHeaders>,
     pub close_reason: Option<String>,
     pub entries: BTreeMap<Bytes, Bytes>,
     pub held: AliasSet,
@@ -85,6 +90,8 @@ impl Harness {
             sent: Vec::new(),
             outboxes: BTreeMap::new(),
             answers_loads: false,
+            fails_commits: false,
+            headers: None,
             close_reason: None,
             entries: BTreeMap::new(),
             held: AliasSet::new(),
@@ -110,6 +117,7 @@ impl Harness {
             custody: self.custody.clone(),
             items: items.collect(),
             entries: self.entries.clone().into_iter().collect(),
+            headers: self.headers.clone().unwrap_or_default(),
             ..RestoredState::default()
         };
         self.config.seed = blake3::hash(&self.config.seed).into();
@@ -127,13 +135,17 @@ impl Harness {
                     self.outboxes.entry(peer).or_default().push(bytes.clone());
                     self.sent.extend(Message::parse(bytes).unwrap());
                 }
-                Action::WriteHeaders { id, .. } => {
+                Action::WriteHeaders { id, write } => {
+                    if let (Some(headers), HeaderWrite::Update { marks, state, .. }) = (&mut self.headers, write) {
+                        (headers.marks, headers.state) = (marks, state);
+                    }
                     self.pass_event(Event::HeadersWritten { id, result: Some(Default::default()) })
                 }
                 Action::Load { aliases } if self.answers_loads => self.pass_event(Event::Loaded {
                     items: aliases.iter().map(|alias| create_item(alias.sequence)).collect(),
                 }),
                 Action::CloseLink { reason, .. } => self.close_reason = Some(reason),
+                Action::Commit(_) if self.fails_commits => self.pass_event(Event::Committed { is_durable: false }),
                 Action::Commit(transaction) => {
                     for (key, value) in transaction.entries {
                         self.entries.remove(&key);

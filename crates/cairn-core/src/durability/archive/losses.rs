@@ -25,6 +25,12 @@ impl Archive {
         self.header_repair.filter(|repair| repair.loss_id == loss_id).map_or(HeaderLoss::All, |it| it.remaining())
     }
 
+    /// Returns whether this start has found payloads lost with the header table, and no transaction is durable yet. The
+    /// unwritten table is then the disk's only evidence that the station counts as wiped.
+    pub fn has_uncommitted_header_loss(&self) -> bool {
+        self.has_uncommitted_header_loss
+    }
+
     /// Returns whether a peer has revealed a wipe or a rollback since the last call.
     pub fn poll_rollback(&mut self) -> bool {
         std::mem::take(&mut self.has_new_rollback)

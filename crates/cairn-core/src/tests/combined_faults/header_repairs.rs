@@ -1,5 +1,7 @@
 //! When a station that has lost its headers counts as heard again.
 
+use cairn_model::header_storage::RestoredHeaders;
+
 use super::*;
 
 /// As [`run_contact`], after every earlier state has expired. The two clocks then agree.
@@ -44,6 +46,29 @@ fn station_is_not_repaired_without_a_lost_payload_that_only_a_silent_one_has_rec
             run_later_contact(&mut station, &mut third);
             assert_eq!(is_repaired(&station), !is_holder_receipted, "is_holder_receipted {is_holder_receipted}");
         }
+    }
+}
+
+#[test]
+fn station_that_lost_a_payload_with_its_index_stays_unheard_after_a_failed_commit_and_a_kill() {
+    for fails_commits in [false, true] {
+        let [mut holder, mut station, mut third] = create_separated_stations();
+        for sequence in 0..2 {
+            station.store_in_custody(sequence);
+            holder.store_in_custody(sequence);
+        }
+        run_later_contact(&mut holder, &mut station);
+        station.advance_clock(400_000);
+        station.held = AliasSet::from_iter([create_alias(1)]);
+        (station.headers, station.fails_commits) = (Some(RestoredHeaders::default()), fails_commits);
+        station.restart_node();
+        station.advance_clock(500);
+        station.fails_commits = false;
+        station.restart_node();
+        run_later_contact(&mut station, &mut third);
+        let bounds = station.node.claim_bounds();
+        assert!(!is_repaired(&station), "fails_commits {fails_commits}: the station claims {bounds:?}");
+        assert!(station.headers.is_some_and(|headers| !headers.state.is_empty()), "the table was never written");
     }
 }
 
