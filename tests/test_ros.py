@@ -429,7 +429,9 @@ def test_the_server_publishes_from_a_new_participant_after_each_departure(start_
     """Only a new one is sure to match a dropped subscriber again."""
     robot = start_open_robot(start_robot)
     for _ in range(3):
-        with start_second_peer(robot):
+        with start_second_peer(robot) as viewer:
+            # The server polls for subscribers in the loop that sends the heartbeat, and must first see this one.
+            wait_until(lambda viewer=viewer: viewer.send_request().get("heartbeat_count", 0) > 6)
             previous_ids = robot.send_request()["publisher_ids"]
         wait_until(lambda ids=previous_ids: (new := robot.send_request()["publisher_ids"]) != ids and len(new) == 1)
         count = robot.send_request()["heartbeat_count"]
