@@ -432,7 +432,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A refused download budget or position took effect](refused-setting-takes-effect.md)
 - [A node that regained its index lost its revocation](regained-index-loses-values.md)
 - [A relayed page of an abandoned directory locked a robot out of a node of 0.3.0](relayed-page-displaces-on-previous-release.md)
-- [0.3.0 against 0.2.0 and the baseline](release-comparison.md)
+- [Releases timed alternately: 0.5.0 against 0.4.0, and 0.3.0 against 0.2.0 and the baseline](release-comparison.md)
 - [Local copies were freed during an outage, and their receipts counted](release-during-outage.md)
 - [A removed token passed while the disk was slow](removed-token-on-slow-disk.md)
 - [Two kinds with one index](renumbered-kinds.md)

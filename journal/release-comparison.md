@@ -1,6 +1,63 @@
-# 0.3.0 against 0.2.0 and the baseline
+# Releases timed alternately
 
-## 15365ee against 051559b (idle 32-core EPYC machine, alternately, each commit's own release profile, runs in order)
+## 0.5.0 (ac7f3717) against 0.4.0 (6ddc201)
+
+An idle 32-core EPYC virtual machine ran each commit's own release executables alternately, 0.4.0 first, three times each and without a warm-up. The parts ran one at a time, and every part exited 0.
+The cells list all runs in order. All figures are of real processes, except the simulated recall and shares. The later fix 6dcb93d6, for a station's lost index, is not in the timed build.
+
+    benchmark puts
+    benchmark queries --filter sparse
+    benchmark queries --filter dense
+    TMPDIR=/dev/shm passes goodput --robots 180 --pass-s 40 --loss 0.005 --seed 83 --satellite-cpus 30-31 --satellite-directory /var/tmp
+    TMPDIR=/dev/shm passes goodput --robots 400 --pass-s 40 --loss 0.005 --seed 83 --satellite-cpus 31 --satellite-directory /var/tmp
+    cairn simulate SCENARIO --output /dev/shm/run --threads 8
+
+The scenario is eight hours of `field` with all 400 robots, from the independent generator, on the unused seed 8419. Its figures are the simulator's own, and are below those of two days. Goodput is "with ranges" over 0.995.
+
+| | 0.4.0 | 0.5.0 |
+| --- | --- | --- |
+| Puts/s, 50 KB, 1 client (raw synced writes) | 728, 705, 687 (2484, 3116, 3847) | 629, 740, 649 (3020, 3426, 3248) |
+| 50 KB, 16 | 4679, 4735, 4358 (16771, 17156, 19252) | 4451, 4453, 4352 (15365, 18427, 15253) |
+| 1 MB, 1 | 403, 425, 422 (1323, 1469, 1481) | 383, 410, 355 (1446, 1311, 1148) |
+| 1 MB, 16 | 1206, 1298, 1275 (2020, 2090, 1989) | 1218, 1377, 1125 (1936, 1864, 1620) |
+| Peak MB in puts: 50 KB, 1; 1 MB, 16 | 35, 36, 36; 51, 47, 47 | 39, 39, 39; 50, 48, 48 |
+| Sparse valley, 300 listed: p50 ms; p99 ms | 1.87, 1.90, 2.04; 2.63, 2.92, 2.89 | 1.84, 1.97, 2.05; 2.58, 2.71, 2.79 |
+| CPU ms per query; MB | 3.0, 3.1, 3.2; 46, 47, 47 | 3.0, 3.2, 3.4; 53, 54, 53 |
+| Sparse watershed, 2,999 listed | 8.3, 8.5, 9.6; 11.8, 12.3, 12.6 | 8.8, 9.1, 9.6; 12.4, 12.5, 12.7 |
+| CPU ms per query; MB | 14.1, 14.4, 16.2; 57, 58, 59 | 15.3, 15.6, 16.9; 62, 63, 63 |
+| Dense valley, 2,180 listed | 7.0, 6.5, 7.7; 9.6, 10.5, 16.0 | 7.7, 6.5, 7.6; 9.6, 8.9, 9.9 |
+| CPU ms per query; MB | 11.9, 11.2, 13.1; 60, 61, 60 | 13.6, 12.4, 14.4; 66, 64, 65 |
+| Dense watershed, 20,583 listed | 41.5, 48.5, 54.2; 54.9, 60.5, 62.0 | 51.4, 46.6, 48.8; 60.9, 58.6, 60.6 |
+| CPU ms per query; MB | 81, 92, 103; 74, 72, 71 | 101, 93, 99; 79, 78, 77 |
+| 180 robots: satellite cores; MB | 1.31, 1.33, 1.26; 164, 168, 165 | 0.44, 0.46, 0.51; 144, 140, 143 |
+| Goodput up | 0.935, 0.936, 0.936 | 0.936, 0.935, 0.936 |
+| Goodput down | 0.932, 0.933, 0.933 | 0.931, 0.930, 0.931 |
+| First upload, s: p99; maximum | 0.66, 0.75, 0.77; 2.35, 2.34, 2.34 | 1.22, 1.65, 0.81; 2.45, 2.44, 2.45 |
+| First download, s: p99; maximum | 0.83, 0.84, 0.84; 2.47, 2.47, 2.44 | 1.27, 1.73, 0.86; 2.64, 2.64, 2.65 |
+| Robot MB, p50 | 41, 41, 41 | 42, 42, 42 |
+| 400 robots on one core: satellite cores; MB | 0.99, 0.99, 0.99; 298, 285, 288 | 0.97, 0.93, 0.96; 271, 261, 266 |
+| Goodput up | 0.917, 0.919, 0.914 | 0.876, 0.905, 0.850 |
+| Goodput down | 0.340, 0.346, 0.339 | 0.824, 0.887, 0.805 |
+| First upload, s: p99; maximum | 1.94, 2.78, 2.73; 3.59, 4.36, 4.46 | 5.21, 4.75, 9.25; 5.88, 4.90, 9.84 |
+| First download, s: p99; maximum | 2.66, 3.15, 3.05; 3.91, 4.58, 4.83 | 5.54, 4.88, 9.62; 5.99, 5.79, 10.13 |
+| Robot MB, p50 | 38, 38, 38 | 46, 46, 46 |
+| Emulator's largest lag in either pass, ms | 7, 7, 8 | 8, 12, 12 |
+| Simulator: wall s; CPU s | 52, 47, 48; 199, 183, 185 | 64, 70, 64; 234, 255, 238 |
+| Peak MB | 1052, 1071, 1070 | 1147, 1146, 1134 |
+| Simulated entry recall; tail; saved share, the same in each run | 0.7259; 0.4185; 0.7885 | 0.7268; 0.4194; 0.7884 |
+| vCPU wait for the host, s per run | 6, 1, 2 | 3, 2, 5 |
+
+Comparing medians:
+
+- **Better.** A satellite with 180 robots takes 35% of the CPU time and 22 MB less. It still misses the targets of 0.4 cores and 100 MB. With 400 robots on one core, it downloads 2.4 times as much, but misses the target of 0.9 both ways.
+- **Worse, in every run.** The simulator takes 1.29 times the CPU time, 1.33 times the wall time and 7% more memory. With 400 robots, upload goodput falls from 0.92 to 0.88, and first payloads come about twice as late at p99, the last after 10 s.
+  With 180, first payloads come 0.4 to 0.5 s later at p99, although one run is nearly equal. A robot that answers queries takes 5 to 6 MB more, and one in the pass of 400 takes 7 MB more.
+- **Probably worse.** Puts are 4 to 9% slower, and queries take 6 to 15% more CPU time. The ranges overlap in each of these rows, and in three of the four rows of puts the raw writes were 8 to 11% slower too.
+- **Unchanged.** Query latency, goodput with 180 robots, and simulated recall. An [earlier comparison](query-critical-path.md), with 150 samples instead of 400 and 16 codegen units, had the dense valley's p99 1 to 4 ms higher than 0.4.0's; this one does not show that.
+
+We did not profile any of these differences.
+
+## 0.3.0: 15365ee against 051559b (idle 32-core EPYC machine, alternately, each commit's own release profile, runs in order)
 Real processes, except `simulate`. Every part exited 0. The simulation and the three query commands ran concurrently on 8 separate cores each; puts and the pass ran alone.
 Queries: `--sample-count 200`. Pass: the comparison's command with `--seed 51 --satellite-cpus 28-31`, robots on tmpfs, satellite on disk. Simulation: `reference`, seed 51, 6 hours, 8 threads.
 
