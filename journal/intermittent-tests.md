@@ -42,6 +42,12 @@ Whole suites with their default thread counts, mostly of 0e2c4a62 and 0349e659. 
 
 `cargo test --workspace --lib` took 90 s for 845 tests, once built, at a load average of 180 to 310.
 
+## A departure between two polls
+
+`test_the_server_publishes_from_a_new_participant_after_each_departure` timed out once in a full run under load, and passed 16 repeats. Its second subscriber left as soon as it had the mask, and the server polls for subscribers every 0.2 s.
+With that interval raised to 2.5 s, the test failed 3 of 3 times in the same way. Its subscriber now stays for seven heartbeats, and it then passed 3 of 3. That is a margin of 3 s, not a synchronization, and the original failure was not traced.
+A reviewer, a model, found it as strict as before. The race is harmless to users, because the replacement serves subscribers that were dropped after 20 s.
+
 ## Starvation, which remains
 
 - **`faults`.** A pass lasts 0.6 real seconds. With round trips of hundreds of milliseconds it carries no payload, and up to 20 tests reach their timeout of 90 s.

@@ -38,7 +38,18 @@ The same run misses the guard, with 0.966. Robots upload as much as in `field`, 
 
 `no-backbone` has 30 late observations on seed 7301, where 0.4.0 has 4; on seed 7302, 0.4.0 has 34. The three that the report names all had a route through robot-33 and satellite-48 to station-1, and were 13 to 140 s late. A [traced run](relay.md#a-window-that-outlasts-the-lag) of 0e2c4a62 has 54.
 
-## Open failures
+## The search of 10,000 seeds
+
+On ac7f3717, five of the unused seeds 44000000 to 44009999 fail, as many as on 0.4.0 with other seeds. Each is now an expected failure in `tests/open_failures`; none is fixed. 2,498 saved observations ended without a copy.
+
+| Seed | Violation | What we know |
+| --- | --- | --- |
+| 44002141 | A payload is overtaken on a beam for 2.9 s, against a limit of 2.3 s | Not traced |
+| 44007150 | A pass carries 1.013 of its capacity | It is under a multicast beam, and slows to 0.43 of its rate halfway. Not traced. |
+| 44007016, 44008383 | One observation is 4 s late, and one 15 s | Neither has terrestrial links, and both have small satellites. Not traced. |
+| 44007036 | Two observations have no copy left, "although a route had room" | All three stations were wiped or rolled back within 1,100 s, or were down. The robot deleted its copy 6 s after the last station's loss, unwarned. The named route leaves station-2 at 12,593 s, after two wipes: the router lets every holder keep its copy while it has room, even a destroyed one. 0.4.0 fails the same rule in this scenario, for another observation. |
+
+## Earlier failures
 
 - **Fault search,** db4bb1c5: 3 of the 2,000 seeds from 39500000 fail. 39500726 has a first upload after 35 s. 39501970 and 39501977 exceed a contact's capacity, by 2% and 19%. The causes were [a restarted search of offers](retries-restart-offer-search.md) and [multicasts beyond the volume](multicast-overspends-contact.md).
 - **`rebuilding_station_counts_as_unheard`** failed once in a full test run of 994e5133, and passed in the previous run and in 48 repeats alone. The robot had a new claim of the rebuilding station, which the test forbids.

@@ -208,7 +208,8 @@ impl BeamRequest {
 }
 
 /// Applies the rule of [`crate::lanes`] to a whole beam: urgent messages first, then half each for bulk messages and
-/// payloads. A tick carries few packets, so the rounds continue from one tick to the next.
+/// payloads. [`MAX_URGENT_RUN_BYTES`] is the exception. A tick carries few packets, so the rounds continue from one tick to
+/// the next.
 #[derive(Default)]
 pub struct BeamDivider {
     /// By [`Tier`]: the link that was served last.

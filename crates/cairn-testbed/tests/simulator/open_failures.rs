@@ -3,7 +3,7 @@
 
 use std::path::Path;
 
-use cairn_testbed::check::RESIDUAL_DEADLINE_RULE;
+use cairn_testbed::check::{RESIDUAL_DEADLINE_RULE, ROUTED_LOSS_RULE};
 use cairn_testbed::scenario::Scenario;
 use cairn_testbed::search::{Trial, Violation};
 use rayon::prelude::*;
@@ -31,6 +31,13 @@ fn observations_take_a_route_that_has_room_through_full_small_stores() {
 }
 
 #[test]
+#[should_panic(expected = "observations are late without terrestrial links")]
+fn observations_reach_every_station_in_time_without_terrestrial_links() {
+    let violation = find_violation("no-terrestrial-links", RESIDUAL_DEADLINE_RULE);
+    assert!(violation.is_none(), "observations are late without terrestrial links: {violation:?}");
+}
+
+#[test]
 #[should_panic(expected = "large observations are never saved")]
 fn large_observations_cross_a_satellite_that_has_space_for_only_one() {
     let violation = find_violation("large-payloads", "custody never released");
@@ -42,6 +49,28 @@ fn large_observations_cross_a_satellite_that_has_space_for_only_one() {
 fn saved_observations_reach_every_running_station_after_permanent_faults() {
     let violation = find_violation("unreplicated", "not at every station");
     assert!(violation.is_none(), "a running station lacks saved observations: {violation:?}");
+}
+
+#[test]
+#[should_panic(expected = "a lower priority overtakes a payload")]
+fn beam_sends_payloads_in_order_of_priority() {
+    let violation = find_violation("beam-order", "sent out of order on the beam");
+    assert!(violation.is_none(), "a lower priority overtakes a payload: {violation:?}");
+}
+
+#[test]
+#[should_panic(expected = "a pass exceeds its volume")]
+fn multicasts_stay_within_the_volume_of_a_pass() {
+    let violation = find_violation("contact-volume", "wire bytes above contact capacity");
+    assert!(violation.is_none(), "a pass exceeds its volume: {violation:?}");
+}
+
+/// The reported route leaves station-2 at 12,593 s, but its copy was wiped at 5,172 s.
+#[test]
+#[should_panic(expected = "the checker reports a route")]
+fn checker_reports_no_route_from_a_wiped_copy() {
+    let violation = find_violation("wiped-holders", ROUTED_LOSS_RULE);
+    assert!(violation.is_none(), "the checker reports a route: {violation:?}");
 }
 
 /// The selection of scans by footprint cures these scenarios. Why the placement omits their scan is unknown.
