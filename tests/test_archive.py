@@ -351,7 +351,7 @@ def test_the_first_download_of_a_damaged_local_copy_gets_the_packed_one(fleet: F
         segment.seek(segment.read(SMALL_STORAGE_BYTES).index(payload[100_000:100_032]))
         segment.write(bytes(16))
     assert fetch_payload(north, observation_id).content == payload
-    assert get_status(north)["archive"]["packed_count"] == 1
+    wait_until(lambda: get_status(north)["archive"]["packed_count"] == 1)
 
 
 def test_every_request_during_the_replacement_of_a_damaged_local_copy_succeeds(fleet: Fleet) -> None:
