@@ -48,6 +48,11 @@ Whole suites with their default thread counts, mostly of 0e2c4a62 and 0349e659. 
 With that interval raised to 2.5 s, the test failed 3 of 3 times in the same way. Its subscriber now stays for seven heartbeats, and it then passed 3 of 3. That is a margin of 3 s, not a synchronization, and the original failure was not traced.
 A reviewer, a model, found it as strict as before. The race is harmless to users, because the replacement serves subscribers that were dropped after 20 s.
 
+## A count that follows the download
+
+`test_the_first_download_of_a_damaged_local_copy_gets_the_packed_one` got the right bytes, and then read a `packed_count` of 0, once, in a full run beside 1,000 other processes.
+By reading, the status has a counter that follows the commit which the download already sees. The test now waits for the count. We did not reproduce the failure.
+
 ## Starvation, which remains
 
 - **`faults`.** A pass lasts 0.6 real seconds. With round trips of hundreds of milliseconds it carries no payload, and up to 20 tests reach their timeout of 90 s.

@@ -17,6 +17,26 @@ All figures are simulated, one run each, from the independent generator and scor
 CPU minutes on a loaded machine: `field` 30, `degraded-mesh` 38, `cut-station` 50, `degraded` 51, `crosslinks` 69, `beam` 39, and chosen `beam` 46 to 50. Crosslinks carried 1.9 times the captured bytes.
 Before the [joint plans](beam-joint-plans.md), seed 7303 gave `beam` 0.666 granted and 0.808 chosen, and both runs broke the beam's order. We did not repeat that seed.
 
+## The headline rows, again
+
+Seed 7301 once more, near the release. Every run kept all five promises, and the scorer found no violation. They replace the rows above in the manual; `degraded`, chosen, has no guard because `archive-only` was not run on that plan.
+
+| Workload | Commit | Entry recall | Tail | Cleared share | Saved share | CPU minutes; GB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `field` | 2b9c7a64 | 0.851 | 0.729 | 0.893 | 0.855 | 35; 4.9 |
+| `field`, by the baseline | edd3ff6 | 0.716 | 0.531 | | 0.876 | 23; 6.2 |
+| `degraded` | 2b9c7a64 | 0.814 | 0.665 | 0.690 | 0.851 | 54; 6.4 |
+| `degraded`, chosen | 2b9c7a64 | 0.948 | 0.889 | 0.968 | 0.864 | 66; 7.0 |
+| `beam` | 6fc22b00 | 0.725 | 0.522 | 0.893 | 0.859 | 56; 4.6 |
+| `beam`, chosen | 6fc22b00 | 0.869 | 0.765 | 0.987 | 0.872 | 62; 4.8 |
+
+The beams precede the [share of first payloads](thousand-processes.md#urgent-messages-and-first-payloads) and the budget that survives a reconnection. Only the recall gate has checked those.
+
+## Tenfold and backlog
+
+Seed 7304. `tenfold` had a ring of 10 Gbit/s, the station faults of `degraded` and a multicast beam of 82 Mbit/s. **It did not finish.** On 0e2c4a62 it took 13 GB after 78 CPU minutes, 39 GB after 106 and 72 GB after 132, when we stopped it to keep the machine from running out of memory.
+A profile of 6 s showed ordinary simulation, with receipts and relayed records among the first twenty functions. We suspect that after the wipe each of the 4,000 robots gets the whole fleet's receipts, which would be about 15 MB per robot, but have not shown that.
+
 ## A dead station near the robots
 
 In `degraded-mesh` of seed 7301, the dead station is the one in the western Arctic, which satellites meet just before the robots. The cleared share falls from 0.893 to 0.705, where seed 61 lost 0.015.

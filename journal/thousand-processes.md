@@ -31,3 +31,16 @@ We first took that for a limit of capacity, and widened the beam to 250 Mbit/s. 
 | A quarter, once urgent messages have filled the beam for 16 packets | Chosen. Simulated at 250 Mbit/s, the latest first payload came after 11 s in place of 30, and recall was 0.410 against 0.411. |
 
 A beam that urgent messages do not fill is divided as before.
+
+## The second run, of ac7f3717
+
+The beam has 250 Mbit/s, which we chose after the first run had failed: that is 6 kbit/s for each of 418 robots after scaling. The narrower beams were not run again. The machine also ran the whole test suite and four simulations, at a lower or equal priority.
+
+| | Entry recall | Saved share | Cleared share | Promise 4 |
+| --- | --- | --- | --- | --- |
+| Simulated at scale 0.01 | 0.410 | 0.767 | 0.136 | Kept |
+| Real processes | 0.353 | 0.723 | 0.099 | **Broken:** 2 of 8,780 first payloads after 21 s, and one payload overtaken for 6.9 s, all on one satellite at one time |
+
+The other four promises were kept, and every put was accepted. **Both gaps miss the target of 0.02, and we have not traced them.** The emulator dropped no packet, and its mean lag was 1.5 ms; the nodes took 8.6 cores. So the machine was not the evident limit, and more machines would not have answered the question.
+At this scale, headers and control messages fill much of each link: the simulator's cleared share is 0.98 at scale 1. Any error in its model of those bytes is a hundred times larger than in a real fleet. That is the first thing to measure.
+"Demand not predicted" is still 0.032 against 0.002, so the omitted intents explained only a part of it in the first run. Headers arrived after a median 140 s, against 49 s.
