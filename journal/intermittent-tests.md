@@ -51,7 +51,7 @@ A reviewer, a model, found it as strict as before. The race is harmless to users
 ## A count that follows the download
 
 `test_the_first_download_of_a_damaged_local_copy_gets_the_packed_one` got the right bytes, and then read a `packed_count` of 0, once, in a full run beside 1,000 other processes.
-By reading, the status has a counter that follows the commit which the download already sees. The test now waits for the count. We did not reproduce the failure.
+By reading, the status has a counter that follows the commit which the download already sees. The test now waits for the count. We did not reproduce the failure. A reviewer, a model, confirmed the race by reading, and found the test slightly weaker: a later repair could now satisfy the count. The download itself is still asserted once.
 
 ## Starvation, which remains
 
