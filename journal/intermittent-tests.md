@@ -53,6 +53,11 @@ A reviewer, a model, found it as strict as before. The race is harmless to users
 `test_the_first_download_of_a_damaged_local_copy_gets_the_packed_one` got the right bytes, and then read a `packed_count` of 0, once, in a full run beside 1,000 other processes.
 By reading, the status has a counter that follows the commit which the download already sees. The test now waits for the count. We did not reproduce the failure. A reviewer, a model, confirmed the race by reading, and found the test slightly weaker: a later repair could now satisfy the count. The download itself is still asserted once.
 
+## A reserved port, not fixed
+
+`tests/test_archive.py` finds free UDP ports for its stations, and releases them before the stations start. In one full run of 12191208, the kernel gave the robot, which starts first on port 0, the port of the station: both logs name 49242.
+That has a chance of 1 in 28,232 per socket. All other tests passed, and so did that file afterwards. The fix is to give the robot a port too, and to hold all of them until each node starts.
+
 ## Starvation, which remains
 
 - **`faults`.** A pass lasts 0.6 real seconds. With round trips of hundreds of milliseconds it carries no payload, and up to 20 tests reach their timeout of 90 s.
@@ -67,5 +72,5 @@ By reading, the status has a counter that follows the commit which the download 
 ## Method, and wrong guesses
 
 - Plain repetition was slow. Random delays at a test's waits, and a preloaded library that delays `fsync` and `pwrite`, made four of the races frequent.
-- We expected reused ports and unseeded property tests. No failure involved a port, and every property test has a fixed seed.
+- We expected reused ports and unseeded property tests. No failure of the repeated runs involved a port, and every property test has a fixed seed.
 - A tmpfs did not help `faults` or `cluster`: they lacked processor time, not only a fast disk.

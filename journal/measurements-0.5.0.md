@@ -24,6 +24,7 @@ Seed 7301 once more, near the release. Every run kept all five promises, and the
 | Workload | Commit | Entry recall | Tail | Cleared share | Saved share | CPU minutes; GB |
 | --- | --- | --- | --- | --- | --- | --- |
 | `field` | 2b9c7a64 | 0.851 | 0.729 | 0.893 | 0.855 | 35; 4.9 |
+| `field`, chosen | ac7f3717 | 0.954 | 0.901 | 0.991 | 0.872 | 45; 4.8 |
 | `field`, by the baseline | edd3ff6 | 0.716 | 0.531 | | 0.876 | 23; 6.2 |
 | `degraded` | 2b9c7a64 | 0.814 | 0.665 | 0.690 | 0.851 | 54; 6.4 |
 | `degraded`, chosen | 2b9c7a64 | 0.948 | 0.889 | 0.968 | 0.864 | 66; 7.0 |
@@ -36,6 +37,9 @@ The beams precede the [share of first payloads](thousand-processes.md#urgent-mes
 
 Seed 7304. `tenfold` had a ring of 10 Gbit/s, the station faults of `degraded` and a multicast beam of 82 Mbit/s. **It did not finish.** On 0e2c4a62 it took 13 GB after 78 CPU minutes, 39 GB after 106 and 72 GB after 132, when we stopped it to keep the machine from running out of memory.
 A profile of 6 s showed ordinary simulation, with receipts and relayed records among the first twenty functions. We suspect that after the wipe each of the 4,000 robots gets the whole fleet's receipts, which would be about 15 MB per robot, but have not shown that.
+
+Without the wipe (2b9c7a64), it took 16 GB after 150 CPU minutes, which points to the wipe. `backlog` (0e2c4a62) took 19 GB after 360 CPU minutes, where 0.3.0 needed 200 in all. **We stopped both unfinished,** so neither has a verdict on the promises.
+Both shared a loaded machine, and the simulator prints no progress. Only their small variants in the recall gate keep every promise.
 
 ## A dead station near the robots
 
