@@ -69,3 +69,15 @@ By a model that wrote none of these changes. A verdict rests on reading unless i
 | f3795c31: an event log's reader stops at an unterminated line. | Yes. A damaged whole line still fails. |
 | ac7f3717: the ring test polls its metrics. | Slightly looser: a wrong count passes if the right one follows. The status must still name both stations, and no claim may be made. |
 | 0349e659: the checker judges what an answer lists by the time at which the query was sent. | Yes. The old time was wrong for a late client. An observation that was stored after the reply still fails, as its test shows. |
+
+## A last reading of the checker and the audit
+
+Two models that wrote none of it read the changes since 0.4.0, for about two minutes each. They ran nothing, and read neither the specification nor the router. **Their concerns are open.**
+
+| Change | Verdict |
+| --- | --- |
+| The checker, without beams | No rule is deliberately looser. Rule B's new bound assumes a rounding margin of 10 ms, and its tests omit reservations and lost copies. In `find_transfer_end`, an interval without air time or load gives NaN, which might hide a route; that was not shown to be reachable. |
+| The fault search | A quarter of the seeds now have beams, and a quarter a history, so its failure rate is not on 0.4.0's scenarios. |
+| c873a6f6, 30f36f4e, 2ea3a9e7 | As strict, or stricter. The audit no longer uses an unconfirmed archive. |
+| 24b17f2e | One station's loss excuses a full satellite, although the docstring and the evidence have two. |
+| 6fc22b00 | `list_retractions` excuses later manifests without evidence that they arrived. `check_saved_hazards` excuses one lost index with another holder's loss, although payloads survive a lost index. Neither is confirmed as right. |
