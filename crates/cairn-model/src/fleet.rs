@@ -168,6 +168,8 @@ pub struct Retractions {
     pub stream_sources: BTreeMap<StreamId, String>,
     /// By station whose revocation is undone: the number of the manifest that undid it.
     pub readmission_numbers: BTreeMap<NodeId, u64>,
+    /// By revoked station: the number of the manifest that last changed its revocation. A missing entry means 0.
+    pub revocation_numbers: BTreeMap<NodeId, u64>,
     pub unconfirmed_sources: Vec<UnconfirmedSource>,
 }
 
@@ -227,6 +229,8 @@ pub struct Fleet {
     pub header_format: u8,
     /// A station claims completeness only through a time at which at most this many stations are unheard. At least 1.
     pub max_unheard_stations: usize,
+    /// The stations that were enrolled after the first deployment. Each signs receipts only once the others have admitted it.
+    pub later_stations: BTreeSet<NodeId>,
     /// The number of the manifest that a node has decoded this from, or 0.
     pub manifest_number: u64,
 }

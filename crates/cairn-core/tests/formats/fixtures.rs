@@ -49,6 +49,7 @@ pub fn create_fleet() -> Arc<Fleet> {
         retractions: Default::default(),
         header_format: 2,
         max_unheard_stations: 1,
+        later_stations: Default::default(),
         manifest_number: 0,
     })
 }

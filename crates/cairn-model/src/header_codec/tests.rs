@@ -34,6 +34,7 @@ pub fn create_fleet() -> Fleet {
         retractions: Default::default(),
         header_format: GROUPED_HEADER_FORMAT,
         max_unheard_stations: 1,
+        later_stations: Default::default(),
         manifest_number: 0,
     }
 }

@@ -26,6 +26,7 @@ pub(crate) fn make_fleet() -> Fleet {
         retractions: Default::default(),
         header_format: 1,
         max_unheard_stations: 1,
+        later_stations: Default::default(),
         manifest_number: 0,
     }
 }

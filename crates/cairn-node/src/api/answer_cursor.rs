@@ -155,6 +155,7 @@ impl CursorHistory {
             areas: Default::default(),
             model: fleet.model.clone(),
             retractions: fleet.retractions.clone(),
+            later_stations: Default::default(),
             ..**fleet
         };
         if history.len() == MAX_RULES_COUNT {

@@ -5,6 +5,7 @@
 
 mod areas;
 mod confirmations;
+mod deployment;
 mod difference;
 mod displaced;
 mod merge;
@@ -156,6 +157,9 @@ pub struct MemberEntry {
     /// may have periods without a name.
     #[prost(bool, tag = "8")]
     is_republished: bool,
+    /// See [`Fleet::later_stations`].
+    #[prost(bool, tag = "9")]
+    is_later_station: bool,
     /// The last values of `address` before the current one, oldest first. Peers still listen for the node there, because
     /// a mistyped address could otherwise close the only link over which its correction can arrive.
     #[prost(string, repeated, tag = "12")]
@@ -409,9 +413,10 @@ impl Manifest {
                     member.add_period(NodeId(index), name, cutoff..Timestamp::MAX, &mut retractions);
                 }
             }
-            if member.revocation_number > 0 && member.revoked_from.is_none() && member.to_member().role == Role::Station
-            {
-                retractions.readmission_numbers.insert(NodeId(index), member.revocation_number);
+            if member.revocation_number > 0 && member.is_station() {
+                let Retractions { revocation_numbers, readmission_numbers, .. } = &mut retractions;
+                let numbers = if member.revoked_from.is_some() { revocation_numbers } else { readmission_numbers };
+                numbers.insert(NodeId(index), member.revocation_number);
             }
         }
         Ok(Fleet {
@@ -423,6 +428,7 @@ impl Manifest {
             retractions,
             header_format: self.get_header_format(),
             max_unheard_stations: self.get_max_unheard_stations(),
+            later_stations: self.list_later_stations(),
             manifest_number: 0,
         })
     }

@@ -123,6 +123,15 @@ impl Operator {
         self.sign_plan(PlanDraft { contacts: contacts.to_vec(), beams, queued_start_at: None, file_starts: Vec::new() })
     }
 
+    /// Takes the enrolled stations for the first deployment, unless the fleet has a plan or has been published.
+    pub fn mark_first_deployment(&mut self) -> Result<()> {
+        let mut manifest = self.manifest.clone();
+        if self.get_plan_number() == 0 && self.has_root_key() && manifest.mark_first_deployment() {
+            self.commit_manifest(manifest, self.choose_manifest_number())?;
+        }
+        Ok(())
+    }
+
     /// Stations get all of the plan, and every other node its own contacts.
     pub fn sign_plan(&mut self, draft: PlanDraft) -> Result<()> {
         for contact in &draft.contacts {

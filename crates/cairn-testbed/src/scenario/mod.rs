@@ -117,6 +117,7 @@ impl Scenario {
             retractions: Retractions::default(),
             header_format: cairn_model::header_codec::GROUPED_HEADER_FORMAT,
             max_unheard_stations: cairn_model::fleet::DEFAULT_MAX_UNHEARD_STATIONS,
+            later_stations: Default::default(),
             manifest_number: 0,
         }
     }

@@ -94,6 +94,7 @@ pub fn publish_plan(arguments: PublishArguments) -> Result<()> {
     let Some(mut draft) = review_plan(&operator, &fleet, &contacts, &previous, &arguments, now)? else { return Ok(()) };
     draft.beams = beams;
     if arguments.offline {
+        operator.mark_first_deployment()?;
         operator.sign_plan(draft)?;
         return print_line(format!(
             "Signed plan {}. It is in the bundles; `cairn fleet publish` sends it to running nodes.",

@@ -57,6 +57,7 @@ fn create_manifest() -> Fleet {
         retractions: Default::default(),
         header_format: GROUPED_HEADER_FORMAT,
         max_unheard_stations: 1,
+        later_stations: Default::default(),
         manifest_number: 0,
     }
 }

@@ -36,6 +36,7 @@ fn create_fleet() -> Fleet {
         retractions: Default::default(),
         header_format: 3,
         max_unheard_stations: 1,
+        later_stations: Default::default(),
         manifest_number: 1,
     }
 }

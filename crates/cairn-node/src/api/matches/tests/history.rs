@@ -112,6 +112,7 @@ impl History {
             retractions: Default::default(),
             header_format: 2,
             max_unheard_stations: 1,
+            later_stations: Default::default(),
             manifest_number: 0,
         };
         let directory = TempDir::new().unwrap();
