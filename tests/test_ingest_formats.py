@@ -259,14 +259,14 @@ def write_band(path, values, description="", unit="", crs=UTM_6N):
     ],
 )
 def test_a_band_that_does_not_name_elevation_is_ambiguous(tmp_path, dtype, labels):
-    path = write_band(tmp_path / "a.tif", np.full((20, 20), 25, dtype), **labels)
+    path = write_band(tmp_path / "a.tif", np.arange(25, 425, dtype=dtype).reshape(20, 20), **labels)
     with pytest.raises(IngestError, match=r"may be elevation.*is_elevation.*a\.tif\.json"):
         read_file(path, **TIME)
     assert read_file(path, is_elevation=False, **TIME).tiles is None
     assert len(read_slopes_deg(read_file(path, is_elevation=True, **TIME))) == 400
 
 
-@pytest.mark.parametrize("values", [np.linspace(-0.2, 0.9, 400), np.arange(400) // 200], ids=["index", "mask"])
+@pytest.mark.parametrize("values", [np.linspace(-0.2, 0.9, 400), np.arange(400) // 2 % 2], ids=["index", "mask"])
 def test_only_a_sidecar_makes_an_index_or_a_mask_elevation(tmp_path, values):
     path = write_band(tmp_path / "a.tif", values.reshape(20, 20).astype(np.float32))
     with pytest.raises(IngestError, match=r"from -1 to 1.*is_elevation"):

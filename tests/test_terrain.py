@@ -147,7 +147,17 @@ def test_coarse_cell_with_unknown_ground_is_not_passable(robot: Endpoint, resolu
     columns, rows = (np.subtract(points, (cost_map.extent.min_x, cost_map.extent.min_y)) // resolution_m).astype(int).T
     assert set(cost_map.costs[rows, columns].tolist()) == {UNKNOWN_COST}
     is_passable = (cost_map.costs != UNKNOWN_COST) & (cost_map.costs != LETHAL_COST)
-    assert is_passable.sum() * resolution_m**2 > 0.85 * HEIGHTS.size
+    corners = shapely.box(0, 0, *HEIGHTS.shape[::-1]) - shapely.box(
+        GAP[1].start, GAP[0].start, GAP[1].stop, GAP[0].stop
+    )
+    scanned = cost_map.frame.project_geometry(
+        shapely.transform(corners, lambda it: np.column_stack(locate_cell(*(it.T[::-1] - 0.5))))
+    )
+    rows, columns = np.indices(is_passable.shape)
+    xs, ys = cost_map.extent.min_x + columns * resolution_m, cost_map.extent.min_y + rows * resolution_m
+    cells = shapely.box(xs, ys, xs + resolution_m, ys + resolution_m)
+    assert not (is_passable & ~shapely.contains(scanned.buffer(0.25), cells)).any()
+    assert is_passable[shapely.contains(scanned.buffer(-0.25), cells) & ~cost_map.is_hazard].all()
 
 
 def test_route_map_leaves_other_ground_unknown_and_has_a_hazard_beside_its_buffer(robot: Endpoint) -> None:
@@ -241,7 +251,7 @@ def test_invalid_tile_leaves_its_ground_unknown(fleet: dict[str, Endpoint], tmp_
 def test_newer_coarse_source_hides_no_trough(fleet: dict[str, Endpoint], tmp_path: Path, source: str) -> None:
     client, origin = fleet["offline"].create_client(), ORIGIN @ Affine.translation(0, 1000 * len(source))
     [fine_tile] = derive_raster_tiles(write_raster(tmp_path / "a.tif", HEIGHTS[:80, :80], origin))
-    heights, transform = np.full((30, 30), 300.0), origin @ Affine(8, 0, -80, 0, 8, -80)
+    heights, transform = np.random.default_rng(1).normal(300, 0.001, (30, 30)), origin @ Affine(8, 0, -80, 0, 8, -80)
     if source == "raster":
         coarse_tiles = derive_raster_tiles(write_raster(tmp_path / "b.tif", heights, transform))
     else:

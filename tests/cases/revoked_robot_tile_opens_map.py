@@ -17,7 +17,9 @@ from shapely.geometry import Point
 quotas = dict.fromkeys(["robot-0", "robot-1", "station-0", "station-1"], 1e9)
 contacts = [(name, "station-0") for name in quotas if name != "station-0"]
 SCANNED_LON, UNSCANNED_LON, LAT = -150.0, -149.99, 68.015
-BASE_ELEVATION_M = 700  # An area of exact zeros is treated as undeclared nodata.
+BASE_ELEVATION_M = 700
+# Exactly level ground would be a filled-in lake. Slopes are rounded up to 0.25°, which has this cost.
+GENTLE_GRADIENT, GENTLE_COST = 0.002, 3
 # A tile of 100 by 100 cells of about 1 m, around the origin.
 TILE_TRANSFORM = Affine.scale(2.4e-5, -0.9e-5) @ Affine.translation(-50, -50)
 
@@ -49,11 +51,11 @@ with Fleet(get_base_port(19720), quotas, contacts) as fleet:
         if not fleet.wait_until(lambda: read_costs() == expected_costs, 100):
             finish_case(True, f"after {arguments}, the costs are {read_costs()}, expected {expected_costs}")
 
-    put_tile("robot-0", -7200, SCANNED_LON, 0)
+    put_tile("robot-0", -7200, SCANNED_LON, GENTLE_GRADIENT)
     steep_id = put_tile("robot-1", -3600, SCANNED_LON + 0.0005, 1)
-    put_tile("robot-1", -3600, UNSCANNED_LON, 0)
-    require_setup(fleet.wait_until(lambda: read_costs() == [LETHAL_COST, 0], 600), "robot-1's tiles in the map")
+    put_tile("robot-1", -3600, UNSCANNED_LON, GENTLE_GRADIENT)
+    require_setup(fleet.wait_until(lambda: read_costs() == [LETHAL_COST, GENTLE_COST], 600), "robot-1's tiles in the map")
     require_setup(fleet.wait_until_saved("robot-0"), "robot-0's tile on the stations")
-    check_change(["revoke", "robot-1", "--cutoff", format_time(-60), "--force"], [0, UNKNOWN_COST])
+    check_change(["revoke", "robot-1", "--cutoff", format_time(-60), "--force"], [GENTLE_COST, UNKNOWN_COST])
     check_change(["confirm", "robot-1", steep_id], [LETHAL_COST, UNKNOWN_COST])
 finish_case(False, "the map followed each change")

@@ -7,7 +7,14 @@ import numpy as np
 from numpy.typing import NDArray
 from pyproj import CRS
 
-from ..terrain.derive import SIDE_CELL_COUNT, DerivedTile, find_first_edge, fit_cell_sizes, iter_cloud_tiles
+from ..terrain.derive import (
+    SIDE_CELL_COUNT,
+    DerivedTile,
+    find_first_edge,
+    fit_cell_sizes,
+    iter_cloud_tiles,
+    sample_spacings,
+)
 from .spool import Spool
 
 # Neighbouring regions share twice this many cells, so that their tiles leave no seam.
@@ -17,6 +24,8 @@ REGION_SIDE_COUNT = PADDED_SIDE_COUNT - 2 * MARGIN_CELL_COUNT
 # The position is in cells from the corner of the padded region.
 POINT_TYPE = np.dtype([("column", "f4"), ("row", "f4"), ("height_m", "f4")])
 KEY_STRIDE = 1 << 32
+# Of a histogram, in cells. A smaller or larger spacing does not change the limit on gaps.
+SPACING_EDGES = np.linspace(0.5, 4, 351)
 
 
 def iter_surface_tiles(chunks: Iterable[NDArray[np.float64]], crs: CRS) -> Iterator[DerivedTile]:
@@ -40,11 +49,24 @@ def iter_surface_tiles(chunks: Iterable[NDArray[np.float64]], crs: CRS) -> Itera
             positions = cells[indexes] - regions * REGION_SIDE_COUNT + MARGIN_CELL_COUNT
             points = np.column_stack([positions, chunk[indexes, 2]]).astype(np.float32)
             spool.distribute_records(compute_keys(regions), points.view(POINT_TYPE).ravel())
+    spacing = measure_spacing(spool, sorted(occupied_keys))
     for key in sorted(occupied_keys):
         column, row = divmod(key + KEY_STRIDE // 2, KEY_STRIDE)
         corner = origin + np.array([column, row - KEY_STRIDE // 2]) * REGION_SIDE_COUNT - MARGIN_CELL_COUNT
         columns, rows, heights_m = compute_centroids(spool.iter_records(key))
-        yield from iter_cloud_tiles((columns + corner[0]) * sizes[0], (rows + corner[1]) * sizes[1], heights_m, crs)
+        yield from iter_cloud_tiles(
+            (columns + corner[0]) * sizes[0], (rows + corner[1]) * sizes[1], heights_m, crs, spacing
+        )
+
+
+def measure_spacing(spool: Spool, keys: list[int]) -> float:
+    """Return the median of `sample_spacings` over all regions, so that a region of stray points is no sparse cloud."""
+    counts = np.zeros(len(SPACING_EDGES) - 1)
+    for key in keys:
+        cells = compute_centroids(spool.iter_records(key))[:2].T
+        spacings = np.clip(sample_spacings(cells), SPACING_EDGES[0], SPACING_EDGES[-1])
+        counts += np.histogram(spacings, SPACING_EDGES)[0] * len(cells) / len(spacings)
+    return float(SPACING_EDGES[np.searchsorted(counts.cumsum(), counts.sum() / 2)])
 
 
 def compute_keys(regions: NDArray[np.float64]) -> NDArray[np.int64]:

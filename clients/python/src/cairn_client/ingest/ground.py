@@ -8,16 +8,14 @@ import numpy as np
 import shapely
 from affine import Affine
 from numpy.typing import NDArray
-from pyproj import CRS
 from rasterio import features
 from scipy import ndimage
 from shapely.geometry import shape
 from shapely.geometry.base import BaseGeometry
 
-from ..terrain.derive import DEGREES_WKT, fit_local_frame
+from ..terrain.datum import DEGREES_WKT, fit_local_frame, project_cells, project_points
 from ..terrain.footprint import DECIMAL_COUNT, Footprint, enclose_ground
 from ..terrain.frame import MapFrame
-from ..terrain.tile import TerrainError, get_transformer
 from .errors import IngestError
 
 # No ground that is wider fits the reach of 9,787 m at the default resolution. The node judges the others.
@@ -52,13 +50,6 @@ def enclose_geometry(geometry: BaseGeometry, frame: MapFrame) -> Ground | None:
     return convert_footprint(enclose_ground(geometry, frame))
 
 
-def project_points(frame: MapFrame, points: NDArray[np.float64], crs_wkt: str) -> NDArray[np.float64]:
-    projected = np.column_stack(get_transformer(crs_wkt, frame.get_crs().to_wkt()).transform(*points.T))
-    if not (is_valid := np.isfinite(projected).all(axis=1)).all():
-        raise TerrainError(f"the position {points[~is_valid][0].tolist()} is not on Earth in {CRS(crs_wkt).name}")
-    return projected
-
-
 def enclose_mask(is_observed: NDArray[np.bool_], transform: Affine, crs_wkt: str) -> Ground | None:
     """Enclose the cells of `is_observed`. `transform` maps columns and rows to `crs_wkt`."""
     row_count, column_count = is_observed.shape
@@ -67,8 +58,7 @@ def enclose_mask(is_observed: NDArray[np.bool_], transform: Affine, crs_wkt: str
     is_closed = ndimage.binary_closing(np.pad(is_observed, 1), np.ones((3, 3)))[1:-1, 1:-1]
     outlines = features.shapes(is_closed.astype(np.uint8), is_closed)
     cells = shapely.MultiPolygon([shape(outline) for outline, _ in outlines]).segmentize(MASK_SIDE_COUNT / 8)
-    in_crs = shapely.transform(cells, lambda points: np.column_stack(transform @ points.T))
-    return enclose_geometry(shapely.transform(in_crs, lambda points: project_points(frame, points, crs_wkt)), frame)
+    return enclose_geometry(shapely.transform(cells, lambda it: project_cells(frame, it, transform, crs_wkt)), frame)
 
 
 def enclose_track(positions: NDArray[np.float64], radius_m: float) -> Ground | None:

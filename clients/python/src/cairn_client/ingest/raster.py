@@ -19,7 +19,9 @@ from rasterio.enums import ColorInterp, MaskFlags
 from rasterio.io import DatasetReader, MemoryFile
 from rasterio.windows import Window
 
-from ..terrain.derive import MAX_HEIGHT_M, MIN_HEIGHT_M, fit_local_frame, iter_raster_tiles
+from ..terrain.datum import fit_local_frame
+from ..terrain.derive import iter_raster_tiles
+from ..terrain.resample import MAX_HEIGHT_M, MIN_HEIGHT_M
 from ..terrain.tile import TILE_MEDIA_TYPE, measure_cell_m
 from .errors import IngestError
 from .ground import MASK_SIDE_COUNT, Ground, enclose_mask

@@ -6,23 +6,21 @@ resampled before the map, and a vertical offset between two sources makes no slo
 
 import itertools
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 import numpy as np
-import shapely
 from affine import Affine
 from numpy.typing import NDArray
 from pyproj import CRS
-from rasterio import features
-from rasterio.enums import MaskFlags, Resampling
 from rasterio.io import DatasetReader
-from rasterio.windows import Window
-from scipy.spatial import Delaunay, QhullError
-from shapely.geometry import shape
+from scipy import ndimage
+from scipy.spatial import Delaunay, KDTree, QhullError
 
-from .footprint import Footprint, enclose_ground
-from .frame import MapFrame
+from .datum import fit_local_frame
+from .footprint import Footprint
+from .partition import Mask, iter_parts
+from .resample import MAX_LAKE_WINDOW_COUNT, Axis, find_lakes, read_cells
 from .tile import (
     COARSE_TILE_KIND,
     MAX_CELL_M,
@@ -32,7 +30,6 @@ from .tile import (
     TerrainError,
     Values,
     encode_tile,
-    get_transformer,
     measure_cell_m,
 )
 
@@ -44,11 +41,15 @@ MAX_GAP_CELL_COUNT = 3
 # A cloud's cell has the highest slope of these positions in it. With the centre alone, a fifth of the steep cells of
 # real terrain looked passable: see journal/terrain-map.md.
 CELL_POSITIONS = [(0.5, 0.5), *itertools.product((0.25, 0.75), repeat=2)]
-# The parts of a tile that are further apart than twice this get footprints, and so tiles, of their own.
-PART_MARGIN_M = 5
-# Other values of a raster, such as -9999, stand for missing data that it does not declare.
-MIN_HEIGHT_M, MAX_HEIGHT_M = -900, 8900
-DEGREES_WKT = CRS.from_epsg(4326).to_wkt()
+# A cloud's spacing is averaged over a square of this many cells.
+SPACING_WINDOW_COUNT = 7
+# A random cloud of 1 point per m² has such spacings by chance, in fewer than that many adjacent cells.
+MAX_CHANCE_SPACING_M, MIN_SPARSE_CELL_COUNT = 1.85, 150
+# No fine or coarse region of a cloud is narrower, so that a footprint can follow their border.
+MIN_REGION_CELL_COUNT = 5
+# Dense scan lines that are 1.9 m apart count as a grid of 1.5 m. At 1, most random clouds of 2 points per m² would too.
+LINE_SPACING_FACTOR = 0.79
+MAX_SPACING_SAMPLE_COUNT = 10_000
 
 
 @dataclass(frozen=True)
@@ -56,17 +57,6 @@ class DerivedTile:
     payload: bytes
     footprint: Footprint
     kind: str
-
-
-def fit_local_frame(transform: Affine, crs_wkt: str, column: float, row: float) -> tuple[MapFrame, Affine]:
-    """Return a frame around (`column`, `row`), and the map from columns and rows to it."""
-    points = transform @ (column + np.array([0, 1, 0]), row + np.array([0, 0, 1]))
-    (lon, *lons), (lat, *lats) = degrees = np.array(get_transformer(crs_wkt, DEGREES_WKT).transform(*points)).tolist()
-    if not (np.abs(degrees) <= [[360], [90]]).all():
-        raise TerrainError(f"the position {transform @ (column, row)} is not on Earth in {CRS(crs_wkt).name}")
-    frame = MapFrame(lat, lon)
-    right, down = (frame.project_geometry(shapely.Point(point)).coords[0] for point in zip(lons, lats, strict=True))
-    return frame, Affine(right[0], down[0], 0, right[1], down[1], 0) @ Affine.translation(-column, -row)
 
 
 def compute_differences(heights: Values, axis: int) -> Values:
@@ -80,44 +70,23 @@ def compute_slopes_deg(heights: Values, to_metres: Affine) -> Values:
     inverse = ~to_metres
     per_column, per_row = compute_differences(heights, 1), compute_differences(heights, 0)
     gradient = np.hypot(per_column * inverse.a + per_row * inverse.d, per_column * inverse.b + per_row * inverse.e)
-    return np.asarray(np.degrees(np.arctan(gradient)))
+    return np.where(np.isnan(heights), np.nan, np.degrees(np.arctan(gradient)))
 
 
 def iter_block_tiles(
-    elevation: Raster,
-    interior: tuple[slice, slice],
-    off_centre_heights: Sequence[Values] = (),
-    sample_count: int | None = None,
+    elevation: Raster, slopes_deg: Values, masks: Mapping[str, Mask], interior: tuple[slice, slice]
 ) -> Iterator[DerivedTile]:
-    """Yield the tiles of the rows and columns `interior`. The other cells, and `off_centre_heights`, give slopes.
+    """Yield the tiles of the rows and columns `interior`. `masks` has the known cells of each kind."""
+    transform = elevation.transform @ Affine.translation(interior[1].start, interior[0].start)
+    for kind, is_known in masks.items():
+        for box, is_in_part, footprint in iter_parts(is_known[interior], transform, elevation.crs_wkt):
+            heights, slopes = (np.where(is_in_part, it[interior][box], np.nan) for it in (elevation.values, slopes_deg))
+            part = Raster(heights, transform @ Affine.translation(box[1].start, box[0].start), elevation.crs_wkt)
+            yield DerivedTile(encode_tile(part, slopes), footprint, kind)
 
-    `sample_count` is the number of cells with a measured height, if the others are interpolated.
-    """
-    heights, (rows, columns) = elevation.values, interior
-    if np.isnan(heights[interior]).all():
-        return
-    frame, to_metres = fit_local_frame(elevation.transform, elevation.crs_wkt, *np.divide(heights.shape[::-1], 2))
-    spacing_cells = math.sqrt(np.isfinite(heights).sum() / sample_count) if sample_count else 1
-    kind = TILE_KIND if spacing_cells * max(measure_cell_m(to_metres)) <= MAX_FINE_SPACING_M else COARSE_TILE_KIND
-    slopes_deg = np.fmax.reduce([compute_slopes_deg(it, to_metres) for it in (heights, *off_centre_heights)])
-    slopes_deg = np.where(np.isnan(heights), np.nan, slopes_deg)[interior]
-    is_known = np.isfinite(slopes_deg)
-    shift = Affine.translation(columns.start, rows.start)
-    outlines = features.shapes(is_known.view(np.uint8), is_known, transform=to_metres @ shift)
-    ground = shapely.MultiPolygon([shape(outline) for outline, _ in outlines])
-    for part in shapely.get_parts(ground.buffer(PART_MARGIN_M, join_style="bevel")):
-        if part.is_empty:
-            continue
-        is_in_part = is_known & features.geometry_mask([part], is_known.shape, to_metres @ shift, invert=True)
-        if not is_in_part.any():
-            continue
-        row_indexes, column_indexes = np.nonzero(is_in_part)
-        box = np.s_[row_indexes.min() : row_indexes.max() + 1, column_indexes.min() : column_indexes.max() + 1]
-        transform = elevation.transform @ shift @ Affine.translation(box[1].start, box[0].start)
-        part_heights, part_slopes = (np.where(is_in_part, it, np.nan)[box] for it in (heights[interior], slopes_deg))
-        payload = encode_tile(Raster(part_heights, transform, elevation.crs_wkt), part_slopes)
-        part_ground = shapely.MultiPolygon([polygon for polygon in ground.geoms if part.intersects(polygon)])
-        yield DerivedTile(payload, enclose_ground(part_ground, frame), kind)
+
+def fit_metric_transform(elevation: Raster) -> Affine:
+    return fit_local_frame(elevation.transform, elevation.crs_wkt, *np.divide(elevation.values.shape[::-1], 2))[1]
 
 
 def split_evenly(cell_count: int) -> Iterator[tuple[int, int]]:
@@ -139,23 +108,25 @@ def iter_raster_tiles(
     if max(cell_m) > MAX_CELL_M:
         raise TerrainError(f"the raster's cells of {max(cell_m):.1f} m are above {MAX_CELL_M} m, too large for slopes")
     x_factor, y_factor = (max(round(CELL_M / side_m), 1) for side_m in cell_m)
-    column_count, row_count = dataset.width // x_factor, dataset.height // y_factor
+    column_count, row_count = round(dataset.width / x_factor), round(dataset.height / y_factor)
     if min(column_count, row_count) < 2:
         raise TerrainError(f"the raster has {column_count} by {row_count} cells of about 1 m, too few for slopes")
+    axes = Axis(dataset.height, row_count), Axis(dataset.width, column_count)
+    transform = dataset.transform @ Affine.scale(dataset.width / column_count, dataset.height / row_count)
+    margin = MAX_LAKE_WINDOW_COUNT
     for (top, bottom), (left, right) in itertools.product(split_evenly(row_count), split_evenly(column_count)):
-        first_row, first_column = max(top - 1, 0), max(left - 1, 0)
-        height, width = min(bottom + 1, row_count) - first_row, min(right + 1, column_count) - first_column
-        window = Window(first_column * x_factor, first_row * y_factor, width * x_factor, height * y_factor)
-        options = {"out_shape": (height, width), "out_dtype": "float64", "resampling": Resampling.average}
-        values = dataset.read(1, window=window, masked=True, **options).filled(np.nan)
-        if dataset.mask_flag_enums[0] == [MaskFlags.all_valid]:
-            # GDAL fills missing ground with 0 if the raster has no value for it.
-            values[values == 0] = np.nan
-        heights = (values * dataset.scales[0] + dataset.offsets[0]) * metres_per_unit
-        heights[(heights < MIN_HEIGHT_M) | (heights > MAX_HEIGHT_M)] = np.nan
-        transform = dataset.transform @ Affine.scale(x_factor, y_factor) @ Affine.translation(first_column, first_row)
-        interior = np.s_[top - first_row : bottom - first_row, left - first_column : right - first_column]
-        yield from iter_block_tiles(Raster(heights, transform, crs_wkt), interior)
+        rows = range(max(top - margin, 0), min(bottom + margin, row_count))
+        columns = range(max(left - margin, 0), min(right + margin, column_count))
+        heights, lows, highs = read_cells(dataset, axes, rows, columns, metres_per_unit)
+        if np.isnan(heights).all():
+            continue
+        elevation = Raster(heights, transform @ Affine.translation(columns.start, rows.start), crs_wkt)
+        to_metres = fit_metric_transform(elevation)
+        slopes_deg, is_lake = compute_slopes_deg(heights, to_metres), find_lakes(lows, highs, measure_cell_m(to_metres))
+        slopes_deg[is_lake] = np.nan
+        kind = TILE_KIND if max(cell_m) <= MAX_FINE_SPACING_M else COARSE_TILE_KIND
+        interior = np.s_[top - rows.start : bottom - rows.start, left - columns.start : right - columns.start]
+        yield from iter_block_tiles(elevation, slopes_deg, {kind: np.isfinite(slopes_deg) | is_lake}, interior)
 
 
 def group_by_cell(cells: NDArray[np.integer]) -> tuple[NDArray[np.int64], NDArray[np.intp]]:
@@ -164,19 +135,30 @@ def group_by_cell(cells: NDArray[np.integer]) -> tuple[NDArray[np.int64], NDArra
     return np.column_stack([keys >> 32, keys & 0xFFFFFFFF]), indexes
 
 
-def interpolate_heights(points: Values, side_count: int) -> Values:
-    """Return the heights by index in `CELL_POSITIONS`, row and column, from `points` of column, row and height."""
+def sample_spacings(cells: Values) -> Values:
+    """Return the distance to the second nearest neighbour, for up to `MAX_SPACING_SAMPLE_COUNT` of `cells`."""
+    step = math.ceil(len(cells) / MAX_SPACING_SAMPLE_COUNT)
+    return np.asarray(KDTree(cells, balanced_tree=False).query(cells[::step], [3])[0][:, 0])
+
+
+def interpolate_heights(points: Values, side_count: int, max_gap: float) -> tuple[Values, Values]:
+    """Return the heights by index in `CELL_POSITIONS`, row and column, from `points` of column, row and height.
+
+    Also return the spacing of the points around each cell's centre, or 0.
+    """
     heights = np.full((len(CELL_POSITIONS), side_count, side_count), np.nan)
+    spacings = np.zeros((side_count, side_count))
     try:
         mesh = Delaunay(points[:, :2])
     except QhullError:  # The points are too few, or lie on one line.
-        return heights
+        return heights, spacings
     corners = points[mesh.simplices]
     edges = corners - np.roll(corners, 1, axis=1)
-    edge_lengths = np.hypot(edges[..., 0], edges[..., 1])
-    max_gap = min(MAX_GAP_CELL_COUNT * max(float(np.median(edge_lengths.min(axis=1))), 1), MAX_CELL_M / CELL_M)
+    edge_lengths = np.sort(np.hypot(edges[..., 0], edges[..., 1]))
     normals = np.cross(edges[:, 0], edges[:, 1])
-    is_surface = (edge_lengths.max(axis=1) <= max_gap) & (normals[:, 2] != 0)
+    is_surface = (edge_lengths[:, 2] <= max_gap) & (normals[:, 2] != 0)
+    # The first is the step of a grid with that density. The middle edge is the distance between scan lines.
+    triangle_spacings = np.maximum(np.sqrt(np.abs(normals[:, 2])), edge_lengths[:, 1] * LINE_SPACING_FACTOR)
     (left, top), (right, bottom) = mesh.min_bound.astype(int), mesh.max_bound.astype(int) + 1
     cells = np.mgrid[top:bottom, left:right].reshape(2, -1)[::-1].T
     for layer, position in zip(heights, CELL_POSITIONS, strict=True):
@@ -185,7 +167,24 @@ def interpolate_heights(points: Values, side_count: int) -> Values:
         known_cells, corner, normal = cells[is_known], corners[triangles[is_known], 0], normals[triangles[is_known]]
         drops = ((known_cells + position - corner[:, :2]) * normal[:, :2]).sum(axis=1) / normal[:, 2]
         layer[known_cells[:, 1], known_cells[:, 0]] = corner[:, 2] - drops
-    return heights
+        if position == CELL_POSITIONS[0]:
+            spacings[known_cells[:, 1], known_cells[:, 0]] = triangle_spacings[triangles[is_known]]
+    return heights, spacings
+
+
+def find_fine_cells(spacings_m: Values) -> Mask:
+    """Return the regions whose heights are at most `MAX_FINE_SPACING_M` apart. A spacing of 0 is unknown."""
+    is_known = spacings_m > 0
+    sums, counts = (ndimage.uniform_filter(it, SPACING_WINDOW_COUNT) for it in (spacings_m, is_known.astype(float)))
+    means_m = np.divide(sums, counts, out=np.zeros_like(sums), where=is_known)
+    # The margin exceeds the rounding of coordinates.
+    labels, _ = ndimage.label(means_m > MAX_FINE_SPACING_M + 0.01)
+    is_sparse_label = np.bincount(labels.ravel()) >= MIN_SPARSE_CELL_COUNT
+    is_sparse_label[labels[means_m > MAX_CHANCE_SPACING_M]] = True
+    is_sparse_label[0] = False
+    # The border becomes coarse, because a fine tile hides older fine ones.
+    window = np.ones((MIN_REGION_CELL_COUNT, MIN_REGION_CELL_COUNT), bool)
+    return np.asarray(ndimage.binary_opening(~ndimage.binary_dilation(is_sparse_label[labels], window), window))
 
 
 def find_first_edge(coordinates: Values) -> float:
@@ -203,8 +202,13 @@ def fit_cell_sizes(position: Values, crs: CRS) -> list[float]:
     return [float(f"{probe.a * CELL_M / side_m:.1e}") for side_m in sides_m]
 
 
-def iter_cloud_tiles(xs: Values, ys: Values, heights_m: Values, crs: CRS) -> Iterator[DerivedTile]:
-    """Yield the tiles of the surface through the points. Pass only ground points, if the cloud has classes."""
+def iter_cloud_tiles(
+    xs: Values, ys: Values, heights_m: Values, crs: CRS, spacing: float | None = None
+) -> Iterator[DerivedTile]:
+    """Yield the tiles of the surface through the points. Pass only ground points, if the cloud has classes.
+
+    If the points are a part of a cloud, `spacing` is the median of `sample_spacings` over the whole of it.
+    """
     points = np.column_stack([xs, ys, heights_m])
     points = points[np.isfinite(points).all(axis=1)]
     if not len(points):
@@ -219,6 +223,8 @@ def iter_cloud_tiles(xs: Values, ys: Values, heights_m: Values, crs: CRS) -> Ite
     # The centroid of each cell's points averages their noise, and bounds the size of the mesh.
     _, indexes = group_by_cell(points[:, :2].astype(np.int64))
     centroids = np.column_stack([np.bincount(indexes, column) / np.bincount(indexes) for column in points.T])
+    spacing = spacing or float(np.median(sample_spacings(centroids[:, :2])))
+    max_gap = min(MAX_GAP_CELL_COUNT * max(spacing, 1), MAX_CELL_M / CELL_M)
     blocks, indexes = group_by_cell((centroids[:, :2] // SIDE_CELL_COUNT).astype(np.int64))
     members = np.split(centroids[np.argsort(indexes, kind="stable")], np.bincount(indexes).cumsum()[:-1])
     by_block = dict(zip(map(tuple, blocks.tolist()), members, strict=True))
@@ -229,6 +235,13 @@ def iter_cloud_tiles(xs: Values, ys: Values, heights_m: Values, crs: CRS) -> Ite
         corner = (column * SIDE_CELL_COUNT - margin, row * SIDE_CELL_COUNT - margin)
         nearby = np.concatenate([by_block[block] for block in neighbours if block in by_block]) - (*corner, 0)
         nearby = nearby[((nearby >= 0) & (nearby < side_count))[:, :2].all(axis=1)]
-        heights = interpolate_heights(nearby, side_count)
+        heights, spacings = interpolate_heights(nearby, side_count, max_gap)
         elevation = Raster(heights[0], transform @ Affine.translation(*corner), crs_wkt)
-        yield from iter_block_tiles(elevation, (interior, interior), list(heights[1:]), len(nearby))
+        if np.isnan(elevation.values).all():
+            continue
+        to_metres = fit_metric_transform(elevation)
+        slopes_deg = np.fmax.reduce([compute_slopes_deg(layer, to_metres) for layer in heights])
+        is_known = np.isfinite(slopes_deg) & np.isfinite(elevation.values)
+        is_fine = find_fine_cells(spacings * max(measure_cell_m(to_metres)))
+        masks = {TILE_KIND: is_known & is_fine, COARSE_TILE_KIND: is_known & ~is_fine}
+        yield from iter_block_tiles(elevation, slopes_deg, masks, (interior, interior))

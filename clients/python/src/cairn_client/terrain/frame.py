@@ -51,7 +51,8 @@ class MapFrame:
     """A plane around a datum. Its x axis points `yaw_rad` counterclockwise from east."""
 
     def __init__(self, datum_lat: float, datum_lon: float, yaw_rad: float = 0) -> None:
-        self._projection = Proj(proj="aeqd", lat_0=datum_lat, lon_0=datum_lon, ellps="WGS84")
+        # With an ellipsoid and no datum, PROJ and GDAL would convert to `get_crs` without a datum shift.
+        self._projection = Proj(proj="aeqd", lat_0=datum_lat, lon_0=datum_lon, datum="WGS84")
         self.datum_lat, self.datum_lon, self.yaw_rad = datum_lat, datum_lon, yaw_rad
 
     def get_crs(self) -> CRS:
@@ -63,10 +64,15 @@ class MapFrame:
 
         def project_points(points: Points) -> Points:
             unwrapped = np.column_stack([np.unwrap(points[:, 0], period=360), points[:, 1]])
-            lons, lats = split_edges(unwrapped, MAX_EDGE_DEGREES).T
-            return np.column_stack(self._projection(lons, lats, errcheck=True))
+            return self.project_positions(split_edges(unwrapped, MAX_EDGE_DEGREES))
 
-        return affinity.rotate(convert_lines(geometry, project_points), -self.yaw_rad, (0, 0), use_radians=True)
+        return convert_lines(geometry, project_points)
+
+    def project_positions(self, positions: Points) -> Points:
+        """Convert rows of longitude and latitude to the map frame."""
+        east, north = self._projection(positions[:, 0], positions[:, 1], errcheck=True)
+        cos, sin = math.cos(self.yaw_rad), math.sin(self.yaw_rad)
+        return np.column_stack([east * cos + north * sin, north * cos - east * sin])
 
     def unproject_geometry(self, geometry: BaseGeometry) -> BaseGeometry:
         """Convert each vertex from the map frame to degrees."""

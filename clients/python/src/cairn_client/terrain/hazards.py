@@ -11,4 +11,8 @@ DEFAULT_HAZARD_MARGIN_M = 2.0
 def select_hazards(answer: Answer, kinds: Container[str]) -> list[RankedHeader]:
     """Return the current entries of `kinds`, with or without a payload, except the corrections that withdraw one."""
     headers = (header for header in answer.current_observations if header.kind in kinds)
-    return [header for header in headers if not (header.supersedes and header.properties.get("withdrawn") is True)]
+    return [header for header in headers if not is_withdrawal(header)]
+
+
+def is_withdrawal(header: RankedHeader) -> bool:
+    return bool(header.supersedes) and header.properties.get("withdrawn") is True

@@ -11,10 +11,10 @@ import numpy as np
 from ..connection import add_connection_options, create_client
 from ..errors import CairnError
 from ..models import Route
-from .costmap import DEFAULT_MAX_SLOPE_DEG, LETHAL_COST, UNKNOWN_COST, UnverifiedError, build_map
+from .costmap import DEFAULT_MAX_SLOPE_DEG, LETHAL_COST, UNKNOWN_COST, CostMap, UnverifiedError, build_map
 from .frame import MapFrame
 from .hazards import DEFAULT_HAZARD_KINDS, DEFAULT_HAZARD_MARGIN_M
-from .map_files import write_map_files, write_picture
+from .map_files import mark_map_unverified, write_map_files, write_picture
 
 RETRY_TIMEOUT_S = 4
 
@@ -51,9 +51,9 @@ def parse_options() -> argparse.Namespace:
     return options
 
 
-def write_map(options: argparse.Namespace) -> None:
+def fetch_map(options: argparse.Namespace) -> CostMap:
     with create_client(options, "read", RETRY_TIMEOUT_S) as client:
-        cost_map = build_map(
+        return build_map(
             client,
             options.area,
             geometry=options.geometry,
@@ -67,11 +67,20 @@ def write_map(options: argparse.Namespace) -> None:
             resolution_m=options.resolution_m,
             frame=options.datum and MapFrame(*options.datum),
         )
+
+
+def write_map(options: argparse.Namespace) -> None:
+    try:
+        cost_map = fetch_map(options)
+        paths = write_map_files(cost_map, options.output)
+    except BaseException:
+        for path in mark_map_unverified(options.output):
+            print(f"warning: {path} has an earlier map, which is no longer verified", file=sys.stderr)
+        raise
     if not cost_map.check:
         print(f"warning: hazards may be missing: {cost_map.check}", file=sys.stderr)
     for observation_id, cause in cost_map.skipped_tiles.items():
         print(f"warning: tile {observation_id} is not drawn: {cause!r}", file=sys.stderr)
-    paths = write_map_files(cost_map, options.output)
     if options.picture:
         write_picture(cost_map, options.picture)
         paths.append(options.picture)

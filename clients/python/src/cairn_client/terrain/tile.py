@@ -3,14 +3,11 @@
 import math
 import warnings
 from dataclasses import dataclass
-from functools import lru_cache
 
 import numpy as np
 from affine import Affine
 from numpy.typing import NDArray
-from pyproj import CRS, Transformer
-from pyproj.exceptions import ProjError
-from rasterio.errors import NotGeoreferencedWarning, RasterioError
+from rasterio.errors import CRSError, NotGeoreferencedWarning, RasterioError
 from rasterio.io import MemoryFile
 
 TILE_KIND = "terrain_tile"
@@ -42,23 +39,6 @@ class Raster:
     crs_wkt: str
 
 
-@lru_cache(maxsize=32)
-def get_transformer(source_wkt: str, target_wkt: str) -> Transformer:
-    return Transformer.from_crs(CRS(source_wkt).to_2d(), target_wkt, always_xy=True)
-
-
-def fit_transform(transform: Affine, source_wkt: str, target_wkt: str, column: float, row: float) -> Affine:
-    """Return the affine map from columns and rows to `target_wkt` that is exact around (`column`, `row`).
-
-    Over a tile of 256 m, it is within a centimetre of the true map.
-    """
-    xs, ys = transform @ (column + np.array([0, 1, 0]), row + np.array([0, 0, 1]))
-    (x, x_right, x_down), (y, y_right, y_down) = get_transformer(source_wkt, target_wkt).transform(
-        xs, ys, errcheck=True
-    )
-    return Affine(x_right - x, x_down - x, x, y_right - y, y_down - y, y) @ Affine.translation(-column, -row)
-
-
 def measure_cell_m(transform: Affine) -> tuple[float, float]:
     """Return a cell's width and height, for a `transform` to metres."""
     return math.hypot(transform.a, transform.d), math.hypot(transform.b, transform.e)
@@ -84,6 +64,11 @@ def encode_tile(elevation: Raster, slopes_deg: Values) -> bytes:
 
 def decode_band(payload: bytes, band: int) -> Raster:
     """Return `ELEVATION_BAND` or `SLOPE_BAND`. Raises `TerrainError` if `payload` is not a tile."""
+    return decode_tile(payload)[band - 1]
+
+
+def decode_tile(payload: bytes) -> list[Raster]:
+    """Return the elevation and the slopes. Raises `TerrainError` if `payload` is not a tile."""
     try:
         # Any robot can have written the payload, and GDAL's other formats can name files and URLs.
         with warnings.catch_warnings(), MemoryFile(payload) as file:
@@ -93,8 +78,8 @@ def decode_band(payload: bytes, band: int) -> Raster:
                     raise TerrainError("it does not have two bands of int16 and a coordinate system")
                 if (side_count := max(*dataset.shape, *dataset.block_shapes[0])) > MAX_SIDE_CELL_COUNT:
                     raise TerrainError(f"it has {side_count} cells on a side, above {MAX_SIDE_CELL_COUNT}")
-                steps = dataset.read(band)
-                values = steps * np.float32(dataset.scales[band - 1]) + np.float32(dataset.offsets[band - 1])
-                return Raster(np.where(steps == NODATA, np.nan, values), dataset.transform, dataset.crs.to_wkt())
-    except (RasterioError, ProjError) as error:
+                bands, crs_wkt = zip(dataset.read(), dataset.scales, dataset.offsets, strict=True), dataset.crs.to_wkt()
+                values = [np.where(it == NODATA, np.nan, it * np.float32(a) + np.float32(b)) for it, a, b in bands]
+                return [Raster(it, dataset.transform, crs_wkt) for it in values]
+    except (RasterioError, CRSError) as error:
         raise TerrainError(f"it is not a readable GeoTIFF: {error}") from error
