@@ -283,11 +283,38 @@ def test_messages_that_a_stop_leaves_unconfirmed_are_reported(
     assert "5 message(s) of holes were not stored" in capfd.readouterr().err
 
 
+def build_circle(radius_m: float, vertex_count: int) -> list[tuple[float, float]]:
+    angles = [2 * math.pi * index / vertex_count for index in range(vertex_count)]
+    return [(radius_m * math.cos(angle), radius_m * math.sin(angle)) for angle in angles]
+
+
+def test_a_detailed_crossing_or_degenerate_outline_is_stored(fleet: Fleet, start_robot: Callable[..., Robot]) -> None:
+    robot = start_at(start_robot, "offline", 115_000, unverified_cost=1)
+    for outline in [build_circle(5, 72), [(20, -5), (30, 5), (30, -5), (20, 5)], [(50, 0), (60, 0)], [(80, 0)]]:
+        robot.send_request(outline=outline)
+    wait_until(lambda: len(list_headers(fleet.create_client("offline"), 115_000)) == 4)
+    robot.wait_for_costs({(0, 4.9): 100, (0, 8): 1, (21, 0): 100, (55, 0): 100, (55, 4): 1, (80, 0): 100})
+
+
+def test_a_kind_that_the_manifest_lacks_is_an_error_before_any_message(start_robot: Callable[..., Robot]) -> None:
+    robot = start_at(start_robot, "offline", 120_000, **{"observations.holes.kind": "thaw_holes"})
+    robot.wait_for_status("reports", "kind 'thaw_holes' is not one of")
+    robot.send_request(hole=[10, 0])
+    wait_until(lambda: "not in the manifest" in robot.send_request().get("holes.last_warning", ""))
+
+
+def test_the_mask_has_a_hazard_that_waits_for_the_node(fleet: Fleet, start_robot: Callable[..., Robot]) -> None:
+    robot = start_at(start_robot, "offline", 125_000, unverified_cost=1)
+    with fleet.pause_node("offline"):
+        robot.send_request(hole=[10, 0])
+        robot.wait_for_costs({(10, 0): 100, (20, 0): 1})
+
+
 def test_the_report_of_a_refused_message_outlasts_later_ones(fleet: Fleet, start_robot: Callable[..., Robot]) -> None:
     robot, client = start_at(start_robot, "offline", 60_000), fleet.create_client("offline")
-    for vertex_count in (80, 2000, 8):
-        angles = [2 * math.pi * index / vertex_count for index in range(vertex_count)]
-        robot.send_request(outline=[(50 * math.cos(angle), 50 * math.sin(angle)) for angle in angles])
+    # The first two exceed the largest footprint.
+    for vertex_count, radius_m in [(80, 50_000), (2000, 50_000), (8, 50)]:
+        robot.send_request(outline=build_circle(radius_m, vertex_count))
     wait_until(lambda: len(list_headers(client, 60_000)) == 1)
     robot.wait_for_state(**{"outlines.waiting_count": "0", "outlines.lost_count": "2"})
     assert "2 message(s) of outlines were not stored" in robot.send_request()["cairn: reports"]
@@ -344,9 +371,8 @@ def test_a_stop_takes_every_message_that_the_middleware_holds(
     fleet: Fleet, start_robot: Callable[..., Robot], capfd: pytest.CaptureFixture[str]
 ) -> None:
     robot = start_at(start_robot, "offline", 95_000)
-    # Each takes milliseconds to locate, and is then refused for its vertex count.
-    outline = [(50 * math.cos(index / 100), 50 * math.sin(index / 100)) for index in range(600)]
-    robot.send_request(outline=outline, count=600)
+    # Each takes milliseconds to locate, and is then refused for its size.
+    robot.send_request(outline=build_circle(50_000, 600), count=600)
     robot.bridge.terminate()
     robot.bridge.wait(4 * TIMEOUT_S)
     assert "600 message(s) of outlines were not stored" in capfd.readouterr().err
@@ -492,6 +518,17 @@ def test_a_stop_closes_the_mask_although_the_server_has_just_ended_or_hangs(
     robot.wait_for_costs({(-150, 150): 100})
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no process is left to publish the closed mask")
+def test_the_mask_closes_when_the_bridge_and_its_server_die_together(start_robot: Callable[..., Robot]) -> None:
+    robot = start_open_robot(start_robot)
+    [server_pid] = list_child_pids(robot.bridge.pid)
+    os.kill(server_pid, signal.SIGSTOP)
+    robot.bridge.kill()
+    os.kill(server_pid, signal.SIGKILL)
+    time.sleep(2)
+    assert robot.send_request(probes=[(-150, 150)])["probed_costs"] == [100]
+
+
 def test_the_heartbeat_names_the_mask_and_ends_with_the_lease(start_robot: Callable[..., Robot]) -> None:
     robot = start_open_robot(start_robot)
     robot.wait_for_state(is_mask_confirmed=True)
@@ -606,12 +643,23 @@ bridge.main()
 
 
 def drive_robot(robot: Robot, north_m: float, points: list[tuple[float, float]], variance_m2: float = 0) -> None:
-    """`points` are in the map frame of `start_at`."""
+    """`points` are in the map frame of `start_at`. Steps of 2 m stay below the track's limit of 5 m/s."""
     datum = locate_point(0, north_m)
     frame = MapFrame(datum["lat"], datum["lon"], 0)
     for point in points:
         robot.send_request(fix=frame.convert_to_geojson(Point(point))["coordinates"][::-1], variance_m2=variance_m2)
-        time.sleep(0.3)
+        time.sleep(0.8)
+
+
+def drive_until_open(robot: Robot, north_m: float, start_x: int) -> int:
+    """Drive east, and return the x at which the robot's cell has opened. A stall of the test counts as a stop."""
+    for end_x in range(start_x + 10, start_x + 100, 10):
+        drive_robot(robot, north_m, [(x, 0) for x in range(end_x - 10, end_x + 2, 2)])
+        for _ in range(100):
+            if robot.send_request(probes=[(end_x, 0)])["probed_costs"] == [0]:
+                return end_x
+            time.sleep(0.1)
+    raise AssertionError(f"the robot's cell is still closed at x = {end_x}")
 
 
 def test_a_failed_check_leaves_the_track_open_except_at_hazards(
@@ -620,8 +668,9 @@ def test_a_failed_check_leaves_the_track_open_except_at_hazards(
     robot = start_at(start_robot, "offline", 100_000)
     robot.wait_for_state(costs=[100])
     # A jump of the fix is no track.
-    drive_robot(robot, 100_000, [(x, 0) for x in [*range(0, 22, 2), *range(60, 72, 2)]])
-    expected = {(1, 0): 0, (10, 0): 0, (10, 3): 100, (40, 0): 100, (61, 0): 0, (70, 0): 0, (73, 0): 100}
+    drive_robot(robot, 100_000, [(x, 0) for x in [*range(0, 22, 2), 60, 60]])
+    end_x = drive_until_open(robot, 100_000, 60)
+    expected = {(1, 0): 0, (10, 0): 0, (10, 3): 100, (40, 0): 100, (61, 0): 0, (end_x, 0): 0, (end_x + 3, 0): 100}
     robot.wait_for_costs(expected)
     robot.send_request(hole=[10, 0], path=[(70, 0), (20_000, 20_000)])
     robot.wait_for_costs(expected | {(10, 0): 100})
@@ -631,15 +680,15 @@ def test_a_failed_check_leaves_the_track_open_except_at_hazards(
 
 def test_an_outlier_or_an_inaccurate_fix_opens_no_ground(start_robot: Callable[..., Robot]) -> None:
     robot = start_at(start_robot, "offline", 107_000)
-    drive_robot(robot, 107_000, [(0, 0), (2, 0), (2, 9.5), (2, 0), (4, 0)])
+    drive_robot(robot, 107_000, [(0, 0), (2, 0), (2, 0), (2, 9.5), (2, 0), (2, 0), (4, 0)])
     drive_robot(robot, 107_000, [(4, -2), (4, -4), (4, -2)], variance_m2=9)
-    drive_robot(robot, 107_000, [(4, 0), (6, 0), (8, 0), (10, 0)], variance_m2=1)
+    drive_robot(robot, 107_000, [(x, 0) for x in range(4, 18, 2)], variance_m2=1)
     robot.wait_for_costs({(1, 0): 0, (9, 0): 0})
     assert robot.send_request(probes=[(2, 5), (2, 9.5), (4, -4)])["probed_costs"] == [100, 100, 100]
 
 
 def test_driving_on_the_track_does_not_extend_it_and_it_expires(start_robot: Callable[..., Robot]) -> None:
-    robot = start_at(start_robot, "offline", 105_000, max_track_age_s=15)
+    robot = start_at(start_robot, "offline", 105_000, max_track_age_s=25)
     drive_robot(robot, 105_000, [(x, 0.1) for x in range(0, 12, 2)])
     robot.wait_for_costs({(5, 1.2): 0, (5, 2.2): 100})
     drive_robot(robot, 105_000, [(7, 0.1)] + [(5, 1.2)] * 5)

@@ -7,6 +7,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
+from operator import attrgetter
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -22,11 +23,16 @@ from rclpy.node import Node
 from rclpy.qos import QoSProfile, ReliabilityPolicy
 from rclpy.signals import SignalHandlerOptions
 from sensor_msgs.msg import NavSatFix
+from shapely.geometry import Point
 
+from .capture_queue import RecordingContext
+from .clock import get_uptime_s
 from .fixes import FixHistory
 from .georeference import Georeferencer
+from .known_hazards import Shape
 from .mask_builder import MaskBuilder
 from .mask_client import MaskClient
+from .messages import HAS_MESSAGE_INFO, MessageInfo, adapt_callback, get_publication_time_s, read_fix, read_pose
 from .path_intent import PathIntent
 from .pauses import PauseTracker
 from .recorder import TopicRecorder
@@ -37,8 +43,11 @@ if TYPE_CHECKING:
     from .terrain_publisher import TerrainPublisher
 
 POSITION_INTERVAL_S = 10
-FIX_QOS = QoSProfile(depth=1, reliability=ReliabilityPolicy.BEST_EFFORT)
-ODOMETRY_QOS = QoSProfile(depth=100, reliability=ReliabilityPolicy.BEST_EFFORT)
+KIND_CHECK_INTERVAL_S = 60
+# The messages of a pause need its fixes and poses. Without its time of publication, a delayed fix would count as new.
+FIX_QOS = QoSProfile(depth=400 if HAS_MESSAGE_INFO else 1, reliability=ReliabilityPolicy.BEST_EFFORT)
+ODOMETRY_QOS = QoSProfile(depth=2000, reliability=ReliabilityPolicy.BEST_EFFORT)
+ODOMETRY_TOPIC = "odometry/global"
 SPIN_TIMEOUT_S = 0.05
 OLD_FIX_FAILURE = "no position fix has arrived within max_fix_age_s"
 OVERDUE_FAILURE = "the update of the mask is overdue"
@@ -56,7 +65,7 @@ STOP_PUT_TIMEOUT_S = 5
 class Bridge:
     """The main thread runs every callback, and never waits for the Cairn node.
 
-    The mask, the reports and each topic have a thread for their requests. All intervals use the monotonic clock.
+    The mask, the reports and each topic have a thread for their requests. All intervals use monotonic clocks.
     """
 
     def __init__(self, node: Node, token: str) -> None:
@@ -74,8 +83,9 @@ class Bridge:
         self._track = Track(frame, settings.track_width_m, settings.max_track_age_s)
         self._mask_builder = MaskBuilder(self._client, frame, self._intent, self._track, settings)
         self._update_timeout_s = settings.update_interval_s + UPDATE_TIMEOUT_FACTOR * settings.timeout_s
-        self._position_sent_at_s = -math.inf
-        self._diagnosed_at_s = self._mask_updated_at_s = time.monotonic()
+        self._position_sent_at_s = self._kinds_checked_at_s = -math.inf
+        self._diagnosed_at_s = self._mask_updated_at_s = get_uptime_s()
+        self._kind_failures: list[str] = []
         self._path_failure: str | None = None
         self._unreported_path_failure: str | None = None
         # The failures and values of the two statuses.
@@ -84,37 +94,40 @@ class Bridge:
 
         # Without a fix the robot may be anywhere, so the server's mask, which closes all ground, stays until then.
         self._publishers: list[MaskClient | TerrainPublisher] = [MaskClient(node, settings.map_frame)]
-        steps = [self._update_mask, self._send_reports]
+        self._terrain: TerrainPublisher | None = None
+        steps = [self._update_mask, self._send_reports, self._check_kinds]
         if settings.max_slope_deg is not None:
             # Only this needs GDAL.
             from . import terrain_publisher
 
             terrain = terrain_publisher.TerrainPublisher(node, self._client, frame, settings, settings.max_slope_deg)
             self._publishers.append(terrain)
-            steps.append(terrain.redraw_slopes)
+            self._terrain = terrain
+            steps += [layer.redraw_slopes for layer in terrain.layers]
         self._diagnostics_publisher = node.create_publisher(DiagnosticArray, "/diagnostics", 10)
-        node.create_subscription(NavSatFix, "gps/fix", self._handle_fix, FIX_QOS)
+        node.create_subscription(NavSatFix, "gps/fix", adapt_callback(self._handle_fix), FIX_QOS)
         node.create_subscription(Path, "plan", self._handle_path, 1)
-        georeferencer = Georeferencer(settings)
-        node.create_subscription(Odometry, "odometry/global", georeferencer.add_odometry, ODOMETRY_QOS)
-        self._recorders = [
-            TopicRecorder(
-                node, self._client, frame, settings.map_frame, topic, self._fixes, self._pauses, georeferencer
-            )
-            for topic in settings.observations.values()
-        ]
+        self._georeferencer = Georeferencer(settings)
+        node.create_subscription(Odometry, ODOMETRY_TOPIC, self._handle_odometry, ODOMETRY_QOS)
+        context = RecordingContext(self._client, frame, settings, self._fixes, self._pauses, self._georeferencer)
+        self._recorders = [TopicRecorder(node, context, topic) for topic in settings.observations.values()]
+        self._queues = [recorder.queue for recorder in self._recorders]
         for run_step in steps:
             threading.Thread(target=self._repeat_step, args=(run_step,), daemon=True).start()
 
     def spin_once(self) -> None:
         self._executor.spin_once(timeout_sec=SPIN_TIMEOUT_S)
         self._pauses.record_activity()
-        now_s = time.monotonic()
+        now_s = get_uptime_s()
         # This precedes the renewal, so that the mask from before a pause gets no new lease.
         if now_s - self._mask_updated_at_s > self._update_timeout_s and self._answer_result[0] != [OVERDUE_FAILURE]:
             self._close_mask(OVERDUE_FAILURE)
         for publisher in self._publishers:
             publisher.renew_lease()
+        if not self._georeferencer.has_odometry:
+            self._georeferencer.has_odometry = self._node.count_publishers(ODOMETRY_TOPIC) > 0
+        for queue in self._queues:
+            queue.locate_captures()
         if now_s - self._diagnosed_at_s >= self.settings.update_interval_s:
             self._diagnosed_at_s = now_s
             self._publish_diagnostics()
@@ -128,20 +141,26 @@ class Bridge:
         started_at_s = time.monotonic()
 
         def measure_idle_s(field: str) -> float:
-            return time.monotonic() - max([started_at_s, *(getattr(it, field) for it in self._recorders)])
+            return time.monotonic() - max([started_at_s, *map(attrgetter(field), self._recorders)])
 
         while measure_idle_s("received_at_s") < STOP_IDLE_S and time.monotonic() - started_at_s < STOP_RECEPTION_S:
             self._executor.spin_once(timeout_sec=SPIN_TIMEOUT_S)
         is_drained = self._take_backlog(deadline_s)
         # A publisher that is still active may have sent more.
         is_cut_off = measure_idle_s("received_at_s") < STOP_IDLE_S
-        if is_cut_off or any(recorder.count_waiting() for recorder in self._recorders):
+        for queue in self._queues:
+            queue.locate_captures(may_wait=False)
+        if is_cut_off or any(queue.count_waiting() for queue in self._queues):
             # A service manager may kill the bridge before the last report.
-            counts = {name: value for recorder in self._recorders for name, value in recorder.get_values().items()}
+            counts = {name: value for queue in self._queues for name, value in queue.get_values().items()}
             self._node.get_logger().warning(f"stopping; no later message is stored, and some may wait: {counts}")
-        while any(it.count_waiting() for it in self._recorders) and measure_idle_s("stored_at_s") < STOP_PUT_TIMEOUT_S:
+        started_at_s = time.monotonic()
+        while (
+            any(it.count_waiting() for it in self._queues)
+            and measure_idle_s("queue.completed_at_s") < STOP_PUT_TIMEOUT_S
+        ):
             time.sleep(SPIN_TIMEOUT_S)
-        abandoned_count = sum(recorder.abandon_waiting() for recorder in self._recorders)
+        abandoned_count = sum(queue.abandon_waiting() for queue in self._queues)
         for failure in (failure for recorder in self._recorders for failure in recorder.list_failures()):
             self._node.get_logger().error(failure)
         self._answer_result = (["the bridge has stopped"], {})
@@ -166,9 +185,13 @@ class Bridge:
             run_step()
             time.sleep(max(next_at_s - time.monotonic(), 0))
 
-    def _handle_fix(self, message: NavSatFix) -> None:
-        if fix := self._fixes.add_fix(message):
+    def _handle_fix(self, message: NavSatFix, info: MessageInfo) -> None:
+        fix = read_fix(message, self._pauses.estimate_arrival(get_publication_time_s(info)))
+        if fix and self._fixes.add_fix(fix):
             self._track.add_fix(fix)
+
+    def _handle_odometry(self, message: Odometry) -> None:
+        self._georeferencer.add_pose(message.header.frame_id, read_pose(message))
 
     def _handle_path(self, path: Path) -> None:
         points = [(pose.pose.position.x, pose.pose.position.y) for pose in path.poses]
@@ -185,21 +208,50 @@ class Bridge:
             publisher.close_mask(self.settings.unverified_cost)
         self._answer_result = ([failure], {})
 
+    def _list_unstored_hazards(self) -> dict[object, Shape]:
+        """Return the robot's own hazards that wait for the node. A later query lists any that it stores meanwhile."""
+        return {
+            capture: (capture.ground, queue.topic.radius_m if isinstance(capture.ground, Point) else 0)
+            for queue in self._queues
+            if queue.topic.kind in self.settings.hazard_kinds
+            for capture in queue.list_located()
+        }
+
     def _update_mask(self) -> None:
-        started_at_s = time.monotonic()
+        started_at_s = get_uptime_s()
         try:
             if self._fixes.last_fix:
-                mask = self._mask_builder.build_mask(self._fixes.last_fix)
+                mask = self._mask_builder.build_mask(self._fixes.last_fix, self._list_unstored_hazards())
                 failures = [] if self._fixes.get_recent_fix() else [OLD_FIX_FAILURE]
-                if time.monotonic() - started_at_s > self._update_timeout_s:
+                if get_uptime_s() - started_at_s > self._update_timeout_s:
                     failures.append(OVERDUE_FAILURE)
                 min_cost = np.int8(self.settings.unverified_cost if failures else 0)
+                if self._terrain:
+                    self._terrain.set_extents(mask)
                 for publisher in self._publishers:
                     publisher.set_mask(mask.extent, np.maximum(mask.costs, min_cost))
                 self._answer_result = (failures + mask.failures, mask.values)
         except Exception as error:  # Every failure closes the mask.
             self._close_mask(f"the mask could not be drawn: {error!r}")
-        self._mask_updated_at_s = time.monotonic()
+        self._mask_updated_at_s = get_uptime_s()
+
+    def _check_kinds(self) -> None:
+        """The node archives a kind that the manifest lacks, but no answer lists it."""
+        if not self._queues or time.monotonic() - self._kinds_checked_at_s < KIND_CHECK_INTERVAL_S:
+            return
+        try:
+            kinds = sorted(kind.name for kind in self._client.get_fleet(timeout_s=self.settings.timeout_s).kinds)
+        except Exception as error:  # The next step tries again.
+            self._kind_failures = [f"the kinds of the topics are not checked: {error}"]
+            return
+        self._kinds_checked_at_s = time.monotonic()
+        self._kind_failures = [
+            f"the messages of {topic.topic} are in no answer or mask: kind {topic.kind!r} is not one of {kinds}"
+            for topic in self.settings.observations.values()
+            if topic.kind not in kinds
+        ]
+        for failure in self._kind_failures:
+            self._node.get_logger().error(failure)
 
     def _send_reports(self) -> None:
         fix = self._fixes.get_recent_fix()
@@ -216,8 +268,9 @@ class Bridge:
         failures, values = self._report_result
         path_failure, self._unreported_path_failure = self._path_failure or self._unreported_path_failure, None
         failures = [path_failure, *failures] if path_failure else failures
+        failures = failures + self._kind_failures
         for recorder in self._recorders:
-            failures, values = failures + recorder.list_failures(), values | recorder.get_values()
+            failures, values = failures + recorder.list_failures(), values | recorder.queue.get_values()
         answer_failures, answer_values = self._answer_result
         answer_failures = answer_failures + [failure for it in self._publishers if (failure := it.failure)]
         statuses = [

@@ -1,17 +1,16 @@
 """The robot's recent positions."""
 
-import math
-import time
 from collections import deque
 from dataclasses import dataclass
+from operator import attrgetter
 
-from sensor_msgs.msg import NavSatFix, NavSatStatus
-from std_msgs.msg import Header
+from .clock import Arrival, get_uptime_s
 
 # An hour at 10 Hz.
 MAX_FIX_COUNT = 36_000
 # A fix whose stamp is this near to its arrival was stamped by the system clock.
 MAX_LATENCY_S = 1
+MAX_MESSAGE_AGE_S = 3600
 
 
 @dataclass(frozen=True)
@@ -20,16 +19,9 @@ class Fix:
     lon: float
     stamp_s: float
     """By the receiver's clock, or 0."""
-    arrived_at_s: float
-    """By the system clock."""
+    arrival: Arrival
     variance_m2: float
     """The larger of the two horizontal variances that the receiver states, or 0."""
-
-
-def get_stamp_s(message: object) -> float:
-    """Return the time in the message's header, or 0 if it has none."""
-    header = getattr(message, "header", None)
-    return float(header.stamp.sec + header.stamp.nanosec / 1e9) if isinstance(header, Header) else 0
 
 
 class FixHistory:
@@ -38,43 +30,54 @@ class FixHistory:
     def __init__(self, max_age_s: float) -> None:
         self._max_age_s = max_age_s
         self._fixes: deque[Fix] = deque(maxlen=MAX_FIX_COUNT)
-        self._updated_at_s = -math.inf
         self.last_fix: Fix | None = None
 
-    def add_fix(self, message: NavSatFix) -> Fix | None:
-        """Return None for a message without a position, such as the default of 0,0, and for a repeat of the last."""
-        variance_m2 = float(max(message.position_covariance[0], message.position_covariance[4]))
-        fix = Fix(message.latitude, message.longitude, get_stamp_s(message), time.time(), variance_m2)
+    def add_fix(self, fix: Fix) -> bool:
+        """Return False for a fix without a position, such as the default of 0,0, and for a repeat of the last."""
         has_position = abs(fix.lat) <= 90 and abs(fix.lon) <= 180 and (fix.lat, fix.lon) != (0, 0)
         is_repeat = fix.stamp_s and self.last_fix and fix.stamp_s == self.last_fix.stamp_s
-        if has_position and message.status.status >= NavSatStatus.STATUS_FIX and not is_repeat:
-            self._fixes.append(fix)
-            self.last_fix = fix
-            self._updated_at_s = time.monotonic()
-            return fix
-        return None
+        if not has_position or is_repeat:
+            return False
+        self._fixes.append(fix)
+        self.last_fix = fix
+        return True
 
     def get_recent_fix(self) -> Fix | None:
-        return self.last_fix if time.monotonic() - self._updated_at_s <= self._max_age_s else None
+        fix = self.last_fix
+        return fix if fix and get_uptime_s() - fix.arrival.uptime_s <= self._max_age_s else None
 
-    def find_fix(self, stamp_s: float) -> Fix | None:
-        """Return the fix that is nearest to `stamp_s`, if one is within `max_age_s`. For 0, return the recent fix."""
+    def find_fix(self, stamp_s: float, arrival: Arrival) -> tuple[Fix | None, bool]:
+        """Return the fix that is nearest to a message, if one is within `max_age_s`, and whether that result is final.
+
+        It is not final while a fix that has yet to arrive could be much nearer. `stamp_s` is 0 without a stamp.
+        """
+        if not self.last_fix:
+            return None, False
         if not stamp_s:
-            return self.get_recent_fix()
-        field = "stamp_s" if self._uses_receiver_clock(stamp_s) else "arrived_at_s"
+            get_time_s, time_s = attrgetter("arrival.uptime_s"), arrival.uptime_s
+        else:
+            field = "stamp_s" if uses_receiver_clock(stamp_s, arrival, self.last_fix) else "arrival.system_time_s"
+            get_time_s, time_s = attrgetter(field), stamp_s
         nearest, nearest_offset_s = None, self._max_age_s
         for fix in reversed(self._fixes):
-            offset_s = getattr(fix, field) - stamp_s
+            offset_s = get_time_s(fix) - time_s
             if abs(offset_s) <= nearest_offset_s:
                 nearest, nearest_offset_s = fix, abs(offset_s)
             if offset_s <= 0:
                 break
-        return nearest
+        return nearest, get_time_s(self.last_fix) >= time_s - (MAX_LATENCY_S if nearest else 0)
 
-    def _uses_receiver_clock(self, stamp_s: float) -> bool:
-        """If the receiver's clock differs from the system's, `stamp_s` is by the one whose present is nearer to it."""
-        if not self.last_fix:
-            return False
-        clock_offset_s = self.last_fix.stamp_s - self.last_fix.arrived_at_s
-        age_s = time.time() - stamp_s
-        return abs(clock_offset_s) <= MAX_LATENCY_S or abs(age_s + clock_offset_s) < abs(age_s)
+
+def uses_receiver_clock(stamp_s: float, arrival: Arrival, last_fix: Fix) -> bool:
+    """If the receiver's clock differs from the system's, `stamp_s` is by the one that gives the least possible age.
+
+    No message is captured after its arrival, so a negative age excludes a clock unless both give one.
+    """
+    clock_offset_s = last_fix.stamp_s - last_fix.arrival.system_time_s
+    if abs(clock_offset_s) <= MAX_LATENCY_S:
+        return True
+    system_age_s = arrival.system_time_s - stamp_s
+    receiver_age_s = system_age_s + clock_offset_s
+    # A clock with another epoch, such as that of a receiver without stamps, gives an age that no fix can match.
+    ranks = [(not -MAX_LATENCY_S <= age_s <= MAX_MESSAGE_AGE_S, abs(age_s)) for age_s in (receiver_age_s, system_age_s)]
+    return ranks[0] < ranks[1]

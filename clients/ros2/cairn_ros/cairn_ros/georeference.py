@@ -5,10 +5,6 @@ from collections import deque
 from dataclasses import dataclass
 from typing import Any
 
-from nav_msgs.msg import Odometry
-from std_msgs.msg import Header
-
-from .fixes import get_stamp_s
 from .settings import Settings
 
 # A minute at 100 Hz.
@@ -31,20 +27,25 @@ class Georeferencer:
         self._map_frame_name = settings.map_frame
         self._datum = {"lat": settings.datum_lat, "lon": settings.datum_lon, "yaw_rad": settings.datum_yaw_rad}
         self._poses: deque[RobotPose] = deque(maxlen=MAX_POSE_COUNT)
+        self.has_odometry = False
+        """Whether the odometry has had a publisher. Otherwise no message waits for a pose."""
 
-    def add_odometry(self, message: Odometry) -> None:
+    def add_pose(self, parent_frame_name: str, pose: RobotPose) -> None:
         """Ignore a pose that is not in the map frame, or not finite."""
-        point, rotation = message.pose.pose.position, message.pose.pose.orientation
-        position_m, orientation = (point.x, point.y, point.z), (rotation.x, rotation.y, rotation.z, rotation.w)
-        if message.header.frame_id == self._map_frame_name and all(map(math.isfinite, position_m + orientation)):
-            self._poses.append(RobotPose(get_stamp_s(message), message.child_frame_id, position_m, orientation))
+        self.has_odometry = True
+        if parent_frame_name == self._map_frame_name and all(map(math.isfinite, pose.position_m + pose.orientation)):
+            self._poses.append(pose)
 
-    def build_properties(self, message: object, stamp_s: float) -> dict[str, Any] | None:
-        """Return no property for a message without a frame, and None if its frame needs a pose that has not arrived."""
-        header = getattr(message, "header", None)
-        if not isinstance(header, Header) or not header.frame_id:
+    def is_pose_pending(self, frame_name: str, stamp_s: float) -> bool:
+        """Return whether a message needs a pose, and the nearest one may have yet to arrive."""
+        needs_pose = self.has_odometry and frame_name not in ("", self._map_frame_name)
+        return needs_pose and not (self._poses and self._poses[-1].stamp_s >= stamp_s)
+
+    def build_properties(self, frame_name: str, stamp_s: float) -> dict[str, Any] | None:
+        """Return no property for an empty `frame_name`, and None if the frame needs a pose that has not arrived."""
+        if not frame_name:
             return {}
-        if header.frame_id == self._map_frame_name:
+        if frame_name == self._map_frame_name:
             return {"map_frame": self._map_frame_name, "datum": self._datum}
         pose = min(self._poses, key=lambda pose: abs(pose.stamp_s - stamp_s), default=None)
         if pose is None or abs(pose.stamp_s - stamp_s) > MAX_POSE_OFFSET_S:

@@ -1,0 +1,223 @@
+"""The ROS bridge's mask and terrain grid, with a simulated node."""
+
+from datetime import UTC, datetime, timedelta
+from typing import Any
+
+import numpy as np
+import pytest
+import shapely
+from cairn_client import ApiError, TransportError
+from cairn_client.models import Answer, Feature, KindCoverage, RankedHeader
+from cairn_client.terrain.grid import Extent
+from cairn_ros.keepout import resample_mask
+from cairn_ros.mask_builder import Mask, MaskBuilder
+from cairn_ros.path_intent import PathIntent
+from cairn_ros.terrain_grid import select_grid
+from cairn_ros.track import Track
+from shapely.geometry import Point
+
+from ros_logic_support import FRAME, FakeClock, create_settings
+
+START = datetime(2027, 7, 1, tzinfo=UTC)
+
+
+class FakeNode:
+    """Answers queries of a polygon. A superseded hazard is only in the answer for `select="all"`."""
+
+    def __init__(self) -> None:
+        self.headers: dict[str, RankedHeader] = {}
+        self.now = START
+        self.complete_since = START - timedelta(days=365)
+        self.complete_through: datetime | None = START
+        self.lacks_history = False
+        self.manifest_number = 1
+        self.error: Exception | None = None
+
+    def add_hazard(self, name: str, x: float, y: float, age: timedelta = timedelta()) -> None:
+        lon, lat = FRAME.unproject_geometry(Point(x, y)).coords[0]
+        self.headers[name] = RankedHeader.model_construct(
+            id=name, kind="thaw_hole", lat=lat, lon=lon, radius_m=0.5, captured_at=self.now - age, properties={}
+        )
+
+    def query_area(self, *, geometry: dict[str, Any], select: str = "best", **_: object) -> Answer:
+        self.now += timedelta(seconds=1)
+        if self.error:
+            raise self.error
+        ground = shapely.geometry.shape(geometry)
+        headers = [it for it in self.headers.values() if ground.contains(Point(it.lon, it.lat))]
+        coverage = KindCoverage(
+            observation_count=0,
+            covered_cell_count=0,
+            covered_share=0,
+            newest_age_s=None,
+            oldest_age_s=None,
+            complete_since=self.complete_since,
+            complete_through=self.complete_through,
+            lacks_history=self.lacks_history,
+        )
+        return Answer.model_construct(
+            features=[
+                Feature.model_construct(properties=it) for it in headers if select == "all" or not it.superseded_by
+            ],
+            truncated=False,
+            catching_up=False,
+            answered_at=self.now,
+            coverage={"thaw_hole": coverage},
+            manifest_number=self.manifest_number,
+            next_contact_at=None,
+        )
+
+
+class SimulatedBridge:
+    """Unverified ground costs 1, so that every hazard shows."""
+
+    def __init__(self, clock: FakeClock, **changes: object) -> None:
+        settings = create_settings(**{"unverified_cost": 1, "mask_margin_m": 30, "hazard_margin_m": 1} | changes)
+        self.clock, self.node = clock, FakeNode()
+        self.intent = PathIntent(self.node, FRAME, settings)
+        self.builder = MaskBuilder(self.node, FRAME, self.intent, Track(FRAME, 3, 3600), settings)
+
+    def build_mask(self, x: float = 0.25, y: float = 0.25) -> Mask:
+        return self.builder.build_mask(self.clock.create_fix(x, y), {})
+
+
+def get_cost(mask: Mask, x: float, y: float) -> int:
+    return int(mask.costs[mask.extent.locate_cell(Point(x, y))])
+
+
+@pytest.fixture
+def clock(monkeypatch: pytest.MonkeyPatch) -> FakeClock:
+    return FakeClock(monkeypatch)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_only_a_correction_or_a_retraction_opens_a_hazard(clock: FakeClock, seed: int) -> None:
+    """The node loses headers and claims, fails and recovers, while the robot moves beyond its mask and back."""
+    generator, bridge = np.random.default_rng(seed), SimulatedBridge(clock)
+    node, current_points, seen_names = bridge.node, {}, set()
+    free_points = generator.permutation([(x, y) for x in range(-20, 140, 8) for y in range(-20, 21, 8)]).tolist()
+    removed_points, fleet_headers, position_x, lost_check_count = [], {}, 0, 0
+    for step in range(150):
+        action = generator.choice(["add", "add", "lose", "fail", "pass", "correct", "retract", "move", "plan"])
+        node.error = None
+        if action == "add":
+            current_points[str(step)] = free_points.pop()
+            node.add_hazard(str(step), *current_points[str(step)])
+            fleet_headers[str(step)] = node.headers[str(step)]
+        elif action == "lose":
+            node.headers = {name: it for name, it in node.headers.items() if generator.random() < 0.3}
+            node.complete_through = None
+        elif action == "fail":
+            node.error = generator.choice([TransportError("timeout"), ApiError(500, "disk")])
+        elif action == "pass":
+            node.headers, node.complete_through = dict(fleet_headers), node.now
+        elif action in ("correct", "retract") and (names := sorted(current_points.keys() & node.headers.keys())):
+            name = generator.choice(names)
+            removed_points.append(current_points.pop(name))
+            if action == "correct":
+                node.headers[name].superseded_by = ["correction"]
+            else:
+                del node.headers[name], fleet_headers[name]
+                node.manifest_number += 1
+        elif action == "move":
+            position_x = generator.choice([0, 120])
+        elif action == "plan":
+            bridge.intent.set_path([(position_x, 0), (generator.choice([position_x, 60]), 0)])
+        mask = bridge.build_mask(position_x)
+        polygon = mask.extent.build_polygon().buffer(-1)
+        visible = {name: point for name, point in current_points.items() if polygon.contains(Point(point))}
+        seen_names |= set() if node.error else visible.keys() & node.headers.keys()
+        assert all(get_cost(mask, *visible[name]) == 100 for name in seen_names & visible.keys())
+        lost_check_count += len(seen_names & visible.keys() - node.headers.keys())
+        if not mask.failures:
+            assert all(get_cost(mask, *point) == 0 for point in removed_points if polygon.contains(Point(point)))
+    assert lost_check_count
+
+
+def test_a_correction_clears_a_hazard_while_the_check_fails(clock: FakeClock) -> None:
+    bridge = SimulatedBridge(clock)
+    bridge.node.complete_through = None
+    bridge.node.add_hazard("hole", 10, 0)
+    assert get_cost(bridge.build_mask(), 10, 0) == 100
+    bridge.node.headers["hole"].superseded_by = ["correction"]
+    assert get_cost(bridge.build_mask(), 10, 0) == 1
+
+
+def test_a_passing_check_clears_no_hazard_that_its_claim_does_not_cover(clock: FakeClock) -> None:
+    bridge = SimulatedBridge(clock, min_history_s=3600)
+    node = bridge.node
+    node.add_hazard("old", 10, 0, timedelta(days=30))
+    node.add_hazard("new", -10, 0)
+    bridge.build_mask()
+    node.headers, node.lacks_history, node.complete_since = {}, True, START - timedelta(days=1)
+    mask = bridge.build_mask()
+    assert (mask.failures, get_cost(mask, 10, 0), get_cost(mask, -10, 0)) == ([], 100, 100)
+    node.complete_through = node.now
+    mask = bridge.build_mask()
+    assert (get_cost(mask, 10, 0), get_cost(mask, -10, 0)) == (100, 0)
+
+
+@pytest.mark.parametrize("error", [None, TransportError("timeout")])
+def test_the_mask_around_the_robot_has_the_hazards_of_the_mask_of_its_path(
+    clock: FakeClock, error: Exception | None
+) -> None:
+    bridge = SimulatedBridge(clock)
+    bridge.node.add_hazard("hole", 5, 0)
+    assert get_cost(bridge.build_mask(), 0.25, 0.25) == 0
+    bridge.node.headers, bridge.node.complete_through, bridge.node.error = {}, None, error
+    bridge.intent.set_path([(0, 0), (10_000, 10_000)])
+    mask = bridge.build_mask()
+    assert (mask.extent.resolution_m, get_cost(mask, 0.25, 0.25), get_cost(mask, 5, 0)) == (0.5, 1, 100)
+
+
+def test_a_hazard_that_waits_for_the_node_is_closed(clock: FakeClock) -> None:
+    mask = SimulatedBridge(clock).builder.build_mask(clock.create_fix(0, 0), {"capture": (Point(10, 0), 2)})
+    assert [get_cost(mask, x, 0) for x in (10, 12.5, 14)] == [100, 100, 0]
+
+
+def test_a_long_path_closes_the_robots_cell_in_no_grid_through_the_mask(clock: FakeClock) -> None:
+    """Cells of 1.2 m are not aligned with the terrain's, so a closed neighbour can overlap the robot's cell."""
+    bridge, slopes = SimulatedBridge(clock, resolution_m=0.3, max_slope_deg=10), create_flat_slopes(1)
+    bridge.node.add_hazard("hole", -1.3, 0.6)
+    bridge.intent.set_path([(0, 0), (1500, 1500)])
+    mask = bridge.build_mask(1.5, 0.5)
+    extent, costs = select_grid([slopes], (mask.extent, mask.costs), mask.position)
+    assert costs[extent.locate_cell(mask.position)] == 0
+
+
+def create_flat_slopes(resolution_m: float) -> tuple[Extent, np.ndarray]:
+    return Extent(-8 * resolution_m, -8 * resolution_m, 16, 16, resolution_m), np.zeros((16, 16), np.int8)
+
+
+@pytest.mark.parametrize(
+    ("path_cost", "local_cost", "expected_resolution_m"),
+    [(50, 0, 4), (100, 0, 1), (-1, 0, 1), (100, -1, 1), (100, 100, 4)],
+)
+def test_the_terrain_grid_spans_the_path_unless_that_costs_the_robots_cell(
+    path_cost: int, local_cost: int, expected_resolution_m: int
+) -> None:
+    candidates = [create_flat_slopes(4), create_flat_slopes(1)]
+    candidates[0][1][8, 8], candidates[1][1][8, 8] = path_cost, local_cost
+    extent, _ = select_grid(candidates, create_flat_slopes(4), Point(0.5, 0.5))
+    assert extent.resolution_m == expected_resolution_m
+
+
+@pytest.mark.parametrize("mask_resolution_m", [0.1, 0.25, 0.3, 0.5, 1, 2.4])
+@pytest.mark.parametrize("resolution_m", [1, 4])
+def test_a_terrain_cell_has_the_highest_cost_of_the_mask_cells_that_overlap_it(
+    mask_resolution_m: float, resolution_m: float
+) -> None:
+    def list_boxes(extent: Extent) -> np.ndarray:
+        rows, columns = np.indices((extent.row_count, extent.column_count)).reshape(2, -1) * extent.resolution_m
+        xs, ys = extent.min_x + columns, extent.min_y + rows
+        return shapely.box(xs, ys, xs + extent.resolution_m, ys + extent.resolution_m)
+
+    mask_extent = Extent(-64 * mask_resolution_m, -32 * mask_resolution_m, 128, 96, mask_resolution_m)
+    extent = Extent(-12, -8, 20, 16, resolution_m)
+    generator = np.random.default_rng(1)
+    mask_costs = (generator.integers(1, 100, (96, 128)) * (generator.random((96, 128)) < 0.02)).astype(np.int8)
+    cells = shapely.buffer(list_boxes(extent), -1e-4)
+    expected = np.where(shapely.contains(mask_extent.build_polygon(), cells), 0, 100)
+    cell_indexes, mask_indexes = shapely.STRtree(list_boxes(mask_extent)).query(cells, "intersects")
+    np.maximum.at(expected, cell_indexes, mask_costs.ravel()[mask_indexes])
+    assert resample_mask(mask_extent, mask_costs, extent).ravel().tolist() == expected.tolist()
