@@ -1,6 +1,6 @@
 """Which cells of a map a set of tiles knows wholly, at any resolution and rotation.
 
-A cell is known if a tile knows its centre, and it has no exposed point: one just outside a tile's known ground that no
+A cell is known if it touches known ground, and it has no exposed point: one just outside a tile's known ground that no
 other tile knows. So a gap shows in a cell of any size, and the seam between two adjacent tiles does not.
 """
 
@@ -94,13 +94,8 @@ class Patch:
         return shape, Affine.translation(-columns.start, -rows.start) @ self.to_cells
 
     @cached_property
-    def centre_values(self) -> NDArray[np.int8]:
-        """The value at the centre of each cell of `window`."""
-        shape, to_window = self._get_window_grid()
-        return self._padded_values[locate_centres(shape, ~to_window, self.values.shape)]
-
-    def compute_maxima(self) -> NDArray[np.int8]:
-        """Return, for each cell of `window`, the highest value that it overlaps, or -1.
+    def maxima(self) -> NDArray[np.int8]:
+        """For each cell of `window`, the highest value that it overlaps, or -1.
 
         The smaller of two cells is sampled in each quarter, so an overlap of under a quarter of its side may not count.
         That includes no cell's centre, which is where its slope is measured.
@@ -109,11 +104,11 @@ class Patch:
         width, height = measure_cell_m(to_window)
         if min(width, height) >= MIN_SAMPLED_SIDE:
             indexes = (locate_centres(shape, ~to_window @ shift, self.values.shape) for shift in QUARTER_SHIFTS)
-            return np.asarray(np.maximum.reduce([self.centre_values, *(self._padded_values[it] for it in indexes)]))
+            return np.asarray(np.maximum.reduce([self._padded_values[it] for it in indexes]))
         row_factor, column_factor = (min(math.ceil(side), MAX_CELL_DIVISOR) for side in (height, width))
         values = self.values.repeat(row_factor, axis=0).repeat(column_factor, axis=1)
         to_window @= Affine.scale(1 / column_factor, 1 / row_factor)
-        maxima = np.append(self.centre_values, np.int8(-1))
+        maxima = np.full(math.prod(shape) + 1, -1, np.int8)
         for shift in Affine.identity(), *QUARTER_SHIFTS:
             np.maximum.at(maxima, locate_centres(values.shape, to_window @ shift, shape).ravel(), values.ravel())
         return maxima[:-1].reshape(shape)
@@ -141,7 +136,7 @@ class Coverage:
 
     def __init__(self, shape: tuple[int, int]) -> None:
         self._shape = shape
-        self._is_centre_known, self._is_within_patch = np.zeros(shape, bool), np.zeros(shape, bool)
+        self._is_touched, self._is_within_patch = np.zeros(shape, bool), np.zeros(shape, bool)
         self._patches: list[Patch] = []
         self._exposed_points: list[Points] = []
         self._bounds = np.zeros((0, 4), np.int64)
@@ -159,9 +154,9 @@ class Coverage:
         return is_marked[:-1].reshape(shape)
 
     def add_patch(self, patch: Patch) -> None:
-        window, points, is_centre_known = patch.window, patch.sample_boundary(), patch.centre_values >= 0
-        self._is_centre_known[window] |= is_centre_known
-        self._is_within_patch[window] |= is_centre_known & ~self._mark_cells(points, window)
+        window, points, is_touched = patch.window, patch.sample_boundary(), patch.maxima >= 0
+        self._is_touched[window] |= is_touched
+        self._is_within_patch[window] |= is_touched & ~self._mark_cells(points, window)
         indexes = locate_points(points.T, self._shape)
         points = points[(indexes >= 0) & ~self._is_within_patch.ravel()[indexes]]
         for index in self._list_neighbours(window):
@@ -177,14 +172,14 @@ class Coverage:
         return np.concatenate([np.zeros((0, 2)), *(self._exposed_points[it] for it in self._list_neighbours(window))])
 
     def find_known_cells(self, window: Window) -> Mask:
-        return self._is_centre_known[window] & ~self._mark_cells(self._list_exposed_points(window), window)
+        return self._is_touched[window] & ~self._mark_cells(self._list_exposed_points(window), window)
 
     def find_gaps(self, window: Window, ground: BaseGeometry) -> Mask:
         """Return the cells of `window` that have an unknown point of `ground`, which is in columns and rows."""
         shapely.prepare(ground)
         points = self._list_exposed_points(window)
         is_gap = self._mark_cells(points[shapely.contains_xy(ground, points)], window)
-        rows, columns = np.nonzero(~self._is_centre_known[window])
+        rows, columns = np.nonzero(~self._is_touched[window])
         is_gap[rows, columns] |= shapely.contains_xy(
             ground, columns + window[1].start + 0.5, rows + window[0].start + 0.5
         )

@@ -139,14 +139,14 @@ class Mosaic:
             masks = [is_listed or ~find_decided_cells(patch.window) for patch, _ in patches]
             for (patch, lakes), is_counted in zip(patches, masks, strict=True):
                 if lakes:
-                    self._block_cells(lakes.window, lakes.compute_maxima() >= 0)
+                    self._block_cells(lakes.window, lakes.maxima >= 0)
                 self._draw_patch(patch, is_counted, compute_age_h(tile, answer))
                 # A forgotten correction may have withdrawn it, so it closes ground and opens none.
                 if not tile.has_unknown_corrections:
                     self._coverage.add_patch(patch)
 
     def _draw_patch(self, patch: Patch, is_counted: Mask | bool, age_h: int) -> None:
-        costs, ages_h, maxima = self.costs[patch.window], self.ages_h[patch.window], patch.compute_maxima()
+        costs, ages_h, maxima = self.costs[patch.window], self.ages_h[patch.window], patch.maxima
         is_drawn = (maxima != UNKNOWN_COST) & is_counted
         np.maximum(costs, maxima, out=costs, where=is_drawn)
         np.minimum(ages_h, age_h, out=ages_h, where=is_drawn)

@@ -18,6 +18,7 @@ MAX_STRIP_PIXEL_COUNT = 2_000_000
 # Measured ground is never exactly level over a square of this side, which also has at least 3 cells.
 MIN_LAKE_WIDTH_M = 5
 MAX_LAKE_WINDOW_COUNT = 9
+MAX_MISSING_SHARE = 0.7
 
 
 @dataclass(frozen=True)
@@ -73,11 +74,16 @@ def read_cells(
 def find_lakes(lows: Values, highs: Values, cell_m: tuple[float, float]) -> NDArray[np.bool_]:
     """Return the cells that have a part of a filled-in surface: one exact height over `MIN_LAKE_WIDTH_M`."""
     size = [min(max(round(MIN_LAKE_WIDTH_M / side_m), 3), MAX_LAKE_WINDOW_COUNT) for side_m in cell_m[::-1]]
-    levels = ndimage.minimum_filter(np.nan_to_num(lows, nan=-np.inf), size, mode="nearest")
-    is_seed = levels == ndimage.maximum_filter(np.nan_to_num(highs, nan=np.inf), size, mode="nearest")
+    is_missing = np.isnan(lows)
+    # Missing cells do not interrupt a lake.
+    levels = ndimage.minimum_filter(np.where(is_missing, np.inf, lows), size, mode="nearest")
+    is_seed = levels == ndimage.maximum_filter(np.where(is_missing, -np.inf, highs), size, mode="nearest")
+    is_seed &= ~is_missing & (
+        ndimage.uniform_filter(is_missing.astype(float), size, mode="nearest") < MAX_MISSING_SHARE
+    )
     is_lake, neighbours = np.zeros_like(is_seed), np.ones((3, 3), bool)
     for level in np.unique(levels[is_seed]):
-        labels, _ = ndimage.label((lows == level) & (highs == level), neighbours)
-        is_level = np.isin(labels, np.unique(labels[is_seed & (levels == level)]))
+        labels, _ = ndimage.label(is_missing | (lows == level) & (highs == level), neighbours)
+        is_level = ~is_missing & np.isin(labels, np.unique(labels[is_seed & (levels == level)]))
         is_lake |= ndimage.binary_dilation(is_level, neighbours) & (lows <= level) & (highs >= level)
     return np.asarray(is_lake)
