@@ -2,7 +2,7 @@
 
 Before its cutoff, robot-2 dates a withdrawal of robot-1's hazard, a correction of one of its scans, and a wide scan over
 another. robot-0 therefore fetches neither scan. Queries, watches and the listing must follow the revocation, the confirmations
-and their undoing. An unconfirmed correction does not replace a confirmed observation of robot-2 either."""
+and their undoing. An unconfirmed correction does not replace robot-2's own hazard either, confirmed or not."""
 
 from answers_support import *
 
@@ -66,7 +66,7 @@ with Fleet(get_base_port(19640), quotas, contacts) as fleet:
     require_setup(wait_until_current({"wide_scan"}), "that robot-2 hides everything else")
     require_setup(fleet.count_held("robot-0", [ids["covered_scan"], ids["corrected_scan"]]) == 0, "unfetched scans")
 
-    restored_names = ids.keys() - {"own_hazard"}
+    restored_names = set(ids)
     check_change(["revoke", "robot-2", "--cutoff", format_time(-60), "--force"], restored_names)
     if not fleet.wait_until(lambda: passes_check(fleet.query_area("robot-0"), 600), 300):
         finish_case(True, "robot-0 has no claim after the revocation")

@@ -207,6 +207,13 @@ impl Client {
         self.get_json(&["status"]).await
     }
 
+    /// Returns the node's metrics in the OpenMetrics text format.
+    pub async fn get_metrics(&self) -> Result<Bytes, Error> {
+        let mut url = self.base_url.clone();
+        url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().push("metrics");
+        Ok(self.send_request(self.transport.http.get(url).bearer_auth(&self.token)).await?.1)
+    }
+
     pub async fn get_fleet(&self) -> Result<Fleet, Error> {
         self.get_json(&["fleet"]).await
     }

@@ -198,6 +198,8 @@ pub fn hash_filtering_retractions(fleet: &Fleet) -> u64 {
         hasher.update([start, end].map(i64::to_be_bytes).as_flattened()).update(name.as_bytes());
     }
     for source in BTreeSet::from_iter(&fleet.retractions.unconfirmed_sources) {
+        // Release 0.5.0 lets an unconfirmed correction withdraw its own robot's hazards, so no claim may cross a link to it.
+        hasher.update(b"unconfirmed");
         hasher.update(&source.node.0.to_be_bytes()).update(source.contested_name.as_deref().unwrap_or("").as_bytes());
         source.confirmed_id_prefixes.iter().for_each(|prefix| _ = hasher.update(&prefix.to_be_bytes()));
     }
@@ -240,6 +242,7 @@ impl<'a> AreaMarks<'a> {
         let zones = list_zones_of_tiles(&tiles, fleet.model.resolution);
         // The write that removes invalid marks may be outstanding, or may have failed.
         let is_valid = marks.has_valid_version()
+            && fleet.claim_blocker.is_none()
             && marks.manifest_number <= fleet.manifest_number
             && !has_undone_retraction(&marks.retraction_hashes, &hash_retracted_periods(fleet))
             && find_renumbered_kinds(&marks.kind_hashes, &hash_kind_names(fleet)).0 == 0;

@@ -193,7 +193,7 @@ impl Retractions {
     }
 
     /// Returns whether the observation is a revoked robot's, and lacks the operator's confirmation. Its capture time may be
-    /// false, so it stays listed, but hides and supersedes only observations of the same robot.
+    /// false, so it stays listed, but supersedes nothing, and hides only scans of the same robot.
     pub fn is_unconfirmed(&self, id_prefix: u64, stream: StreamId) -> bool {
         self.unconfirmed_sources.iter().any(|source| {
             let own_name = || source.contested_name.as_ref().zip(self.stream_sources.get(&stream));
@@ -203,16 +203,20 @@ impl Retractions {
         })
     }
 
-    /// Returns whether both streams are of one robot.
-    pub fn has_same_source(&self, left: StreamId, right: StreamId) -> bool {
-        left.source() == right.source() && self.stream_sources.get(&left) == self.stream_sources.get(&right)
-    }
-
     /// Returns whether the periods of `stream` depend on an entry that `stream_sources` lacks.
     pub fn lacks_source(&self, stream: StreamId) -> bool {
         self.contested_periods.iter().any(|(node, ..)| *node == stream.source())
             && !self.stream_sources.contains_key(&stream)
     }
+}
+
+/// What a node knows to be missing, and could add a hazard to its answers. Meanwhile it makes no claim, and its answers state none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClaimBlocker {
+    /// The fleet succeeds another, and the operator has not signed that the stations have that one's observations.
+    UnfinishedImport,
+    /// The node lacks pages of a later manifest.
+    MissingPages,
 }
 
 #[derive(Clone, Debug)]
@@ -233,6 +237,7 @@ pub struct Fleet {
     pub later_stations: BTreeSet<NodeId>,
     /// The number of the manifest that a node has decoded this from, or 0.
     pub manifest_number: u64,
+    pub claim_blocker: Option<ClaimBlocker>,
 }
 
 impl Fleet {

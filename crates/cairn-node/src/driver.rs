@@ -106,7 +106,7 @@ impl Driver {
         };
         // A link can open before the first tick, and its health record is the last for ten minutes.
         driver.update_driver_report();
-        driver.identify_streams();
+        driver.complete_fleet();
         driver.update_superseded_pages();
         driver.remove_void_records();
         driver.prune_unlisted_peers(false);
@@ -233,11 +233,11 @@ impl Driver {
             Event::Tick => {}
             _ => return,
         }
-        self.identify_streams();
+        self.complete_fleet();
     }
 
-    fn identify_streams(&mut self) {
-        if self.assembler.identify_streams(&self.handle.store) {
+    fn complete_fleet(&mut self) {
+        if self.assembler.complete_fleet(&self.handle.store) {
             self.apply_fleet(self.assembler.get_fleet());
         }
     }
@@ -358,16 +358,8 @@ impl Driver {
                 self.node.await_station(peer);
             }
         }
+        self.node.set_manifest_outdated(!peers.is_empty());
         self.update_snapshot(|snapshot, _| snapshot.unlisted_peers = peers);
-        self.update_manifest_outdated();
-    }
-
-    /// Missing pages delay only the first claim after a start, and only until the station has caught up. Their sole holder may be a
-    /// robot between passes or a dead station, which must not stop the fleet's claims.
-    fn update_manifest_outdated(&mut self) {
-        let is_starting = self.node.is_catching_up() && self.node.claim_bounds().is_none();
-        let lacks_pages = is_starting && self.assembler.get_pages().lacks_listed_rules();
-        self.node.set_manifest_outdated(lacks_pages || !self.handle.snapshot.load().unlisted_peers.is_empty());
     }
 
     /// Applies authentic `pages` of the manifest, whatever their versions.
@@ -380,7 +372,6 @@ impl Driver {
         let is_catching_up = self.node.is_catching_up() || !self.handle.snapshot.load().unlisted_peers.is_empty();
         if is_catching_up != self.handle.snapshot.load().is_catching_up {
             self.update_snapshot(|snapshot, _| snapshot.is_catching_up = is_catching_up);
-            self.update_manifest_outdated();
         }
     }
 
@@ -546,7 +537,7 @@ impl Driver {
         }
         if fleet.is_some() {
             tracing::info!(manifest_number = self.assembler.get_manifest_number(), "applied manifest pages");
-            self.assembler.identify_streams(&self.handle.store);
+            self.assembler.complete_fleet(&self.handle.store);
             self.apply_fleet(self.assembler.get_fleet());
             self.update_superseded_pages();
             self.update_area_intents();

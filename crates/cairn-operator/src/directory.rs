@@ -234,7 +234,7 @@ impl Operator {
         for (key, body) in manifest.encode_revocations(&self.manifest_pages) {
             pages.insert(sign_page(key, &body)?);
         }
-        self.sign_root(&mut pages, number)?;
+        self.sign_root(&mut pages, &manifest, number)?;
         // The plan file's version closes the directory to the first release, before the manifest can have later fields.
         self.write_plan_file(&self.plan_pages)?;
         replace_file(&self.directory.join(MANIFEST_FILE), &encode_record_file(FileVersion::One, pages.iter()))?;
@@ -244,9 +244,9 @@ impl Operator {
     }
 
     /// Adds a root unless `pages` has one that lists them. A manifest that only lacked its root keeps its number.
-    fn sign_root(&self, pages: &mut PageSet, next_number: u64) -> Result<()> {
-        let (body, root) = (encode_root(pages), pages.get(get_root_key()));
-        if root.is_none_or(|root| root.body() != body) {
+    fn sign_root(&self, pages: &mut PageSet, manifest: &Manifest, next_number: u64) -> Result<()> {
+        if let Some(body) = encode_root(pages, manifest, &self.manifest_pages) {
+            let root = pages.get(get_root_key());
             let number = Some(pages.get_number()).filter(|number| root.is_none_or(|root| root.version < *number));
             pages.insert(self.keys.sign_page(get_root_key(), number.unwrap_or(next_number), &body, pages)?);
         }

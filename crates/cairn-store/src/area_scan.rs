@@ -23,7 +23,7 @@ use rustc_hash::FxHashSet;
 
 use crate::error::{Result, StoreError};
 use crate::headers::{HeaderArena, HeaderKey};
-use crate::index::corrections::{StoredCorrection, find_corrections};
+use crate::index::corrections::{StoredCorrection, find_corrections, has_retracted_successor};
 use crate::index::headers::{find_header_envelope, read_completeness};
 use crate::index::item_row::{ItemRow, decode_id_prefix, get_item_bytes};
 use crate::index::runs::{RowKey, count_sealed_rows};
@@ -424,6 +424,12 @@ impl Store {
         self.read_index(|connection| {
             find_corrections(&*connection.unchecked_transaction()?, id_prefixes, &fleet.retractions)
         })
+    }
+
+    /// Returns whether `retractions` cover a stored correction. `cursor` starts at 0, and lets a later call with the same
+    /// `retractions` read only the corrections that have arrived since.
+    pub fn has_retracted_correction(&self, retractions: &Retractions, cursor: &mut i64) -> Result<bool> {
+        self.read_index(|connection| has_retracted_successor(connection, retractions, cursor))
     }
 
     /// Verifies the headers of the items at `indexes`, and returns their keys in `scan.headers`, in order. A header that

@@ -415,20 +415,17 @@ impl ChangeScanner<'_> {
         self.load_neighbours()?;
 
         // As in a query, a chain of corrections leads only through the observations that are held.
-        let collect_streams = |is_held: fn(&ChangeCandidate) -> bool| -> FxHashMap<_, _> {
+        let collect_ids = |is_held: fn(&ChangeCandidate) -> bool| -> FxHashSet<_> {
             let held = self.candidates.iter().filter(|candidate| is_held(candidate));
-            held.map(|ChangeCandidate { item, .. }| (item.id_prefix, item.alias.stream)).collect()
+            held.map(|candidate| candidate.item.id_prefix).collect()
         };
-        let earlier_streams = collect_streams(|candidate| candidate.earlier_holding.is_some());
-        let ids = collect_streams(|candidate| candidate.holding.is_some()).into_keys();
+        let earlier_ids = collect_ids(|candidate| candidate.earlier_holding.is_some());
+        let ids = collect_ids(|candidate| candidate.holding.is_some());
         let (retractions, [earlier_time, now]) = (self.get_earlier_retractions(), self.request.times);
-        let (earlier_ids, find_stream) =
-            (earlier_streams.keys().copied(), |prefix| Ok(earlier_streams.get(&prefix).copied()));
         let mut earlier_corrections =
-            find_corrections_through(self.snapshot, earlier_ids, retractions, self.cursor, find_stream)?;
+            find_corrections_through(self.snapshot, earlier_ids.iter().copied(), retractions, self.cursor)?;
         let deleted = self.deleted_successors.iter();
-        earlier_corrections
-            .extend(deleted.flat_map(|successor| successor.list_corrections(retractions, &earlier_streams)));
+        earlier_corrections.extend(deleted.flat_map(|successor| successor.list_corrections(retractions, &earlier_ids)));
         sort_corrections(&mut earlier_corrections);
         earlier_corrections.retain(|correction| correction.is_effective(earlier_time));
         self.scan.corrections = find_corrections(self.snapshot, ids, &self.request.fleet.retractions)?;

@@ -40,6 +40,10 @@ impl Connection {
             .block_on(send_requests(&client))
     }
 
+    pub fn has_credentials(&self) -> bool {
+        self.token.is_some() || self.config.is_some()
+    }
+
     fn build_client(&self, scope: Scope) -> Result<Client> {
         let root_certificates_pem = self.ca_certificate.as_deref().map(read_file).transpose()?;
         let mut options = ClientOptions { root_certificates_pem, ..ClientOptions::default() };

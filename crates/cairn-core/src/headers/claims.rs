@@ -22,7 +22,7 @@
 //! | No station is in reach, or its writes fail or block | `complete_through` stops advancing. |
 //! | A sender omits a header for its age | `complete_since` rises to its capture time, for its kind |
 //! | The sender's clock is ahead of the receiver's | `complete_through` falls by the difference. |
-//! | The receiver's manifest is older, or differs in retractions, areas or distinct kinds | No claim crosses the link until the manifests agree. A station that starts with only some of a manifest's members, settings or retractions makes none until it has caught up, or `fleet publish` brings the rest. A kind that becomes distinct needs a new claim. |
+//! | The receiver's manifest is older, or differs in retractions, areas or distinct kinds | No claim crosses the link until the manifests agree. A node with a [`cairn_model::fleet::ClaimBlocker`] makes and states none. A kind that becomes distinct needs a new claim. |
 //! | Two copies of the operator's directory have given one index to different kinds | Nodes that disagree exchange no headers until a pull and a publication. One whose indexes then change drops its claim, and fetches those kinds' headers again. |
 //! | A retraction is undone, a satellite pauses for over 3 minutes, or a robot's or satellite's clock steps back by over 10 s | The node has no claim until it gets a new one. On a robot, a step to a date before 2025 does not count. |
 //!

@@ -42,7 +42,7 @@ impl HeaderExchange {
     }
 
     pub fn set_claim_bounds(&mut self, bounds: Option<ClaimBounds>, unheard_stations: Vec<NodeId>) {
-        self.table.set_claim_bounds(bounds);
+        self.table.set_claim_bounds(bounds.filter(|_| self.rules.allows_claims()));
         self.unheard_stations = unheard_stations;
     }
 

@@ -162,6 +162,9 @@ impl HeaderExchange {
         if previous == self.rules {
             return;
         }
+        if !self.rules.allows_claims() {
+            self.table.set_claim_bounds(None);
+        }
         self.invalidate_requests();
         self.received_history = ReceivedHistory::default();
         self.table.apply_rules(&previous, &self.rules, held);

@@ -5,7 +5,7 @@ use std::ops::Range;
 use cairn_model::Timestamp;
 use cairn_model::clock::CLOCK_TOLERANCE_MS;
 use cairn_model::completeness::{hash_filtering_retractions, hash_kind_names, hash_retracted_periods};
-use cairn_model::fleet::{Area, Fleet, NodeId};
+use cairn_model::fleet::{Area, ClaimBlocker, Fleet, NodeId};
 use cairn_model::grid::Resolution;
 use cairn_model::value::{Kind, KindId, KindSet};
 use geo::CoordsIter as _;
@@ -30,6 +30,7 @@ pub struct HeaderRules {
     /// Covers what changes an answer but not a table: [`hash_filtering_retractions`], and the areas in any order.
     filtering_digest: u64,
     manifest_number: u64,
+    claim_blocker: Option<ClaimBlocker>,
 }
 
 fn hash_area(area: &Area) -> u64 {
@@ -58,6 +59,7 @@ impl HeaderRules {
                 .map(hash_area)
                 .fold(hash_filtering_retractions(fleet), u64::wrapping_add),
             manifest_number: fleet.manifest_number,
+            claim_blocker: fleet.claim_blocker,
         }
     }
 
@@ -138,8 +140,14 @@ impl HeaderRules {
         self.manifest_number
     }
 
-    /// Two nodes with the same digest leave out the same retracted headers.
+    pub fn allows_claims(&self) -> bool {
+        self.claim_blocker.is_none()
+    }
+
+    /// Two nodes with the same digest leave out the same retracted headers, and agree on whether an import is unfinished. So no
+    /// state from before the end of an import counts after it, and no claim crosses from release 0.5.0, which ignores imports.
     pub fn compute_retraction_digest(&self) -> u64 {
-        self.retraction_hashes.iter().fold(0, |digest, hash| digest ^ hash)
+        let is_importing = self.claim_blocker == Some(ClaimBlocker::UnfinishedImport);
+        self.retraction_hashes.iter().fold(is_importing.into(), |digest, hash| digest ^ hash)
     }
 }

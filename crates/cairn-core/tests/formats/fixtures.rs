@@ -51,6 +51,7 @@ pub fn create_fleet() -> Arc<Fleet> {
         max_unheard_stations: 1,
         later_stations: Default::default(),
         manifest_number: 0,
+        claim_blocker: None,
     })
 }
 

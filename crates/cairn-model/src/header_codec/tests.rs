@@ -36,6 +36,7 @@ pub fn create_fleet() -> Fleet {
         max_unheard_stations: 1,
         later_stations: Default::default(),
         manifest_number: 0,
+        claim_blocker: None,
     }
 }
 

@@ -28,6 +28,7 @@ pub(crate) fn make_fleet() -> Fleet {
         max_unheard_stations: 1,
         later_stations: Default::default(),
         manifest_number: 0,
+        claim_blocker: None,
     }
 }
 

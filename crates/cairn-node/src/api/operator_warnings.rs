@@ -1,7 +1,7 @@
 //! The warnings in a node's status that point to a mistake in the manifest or the plan.
 
 use cairn_model::Timestamp;
-use cairn_model::fleet::{NodeId, Role};
+use cairn_model::fleet::{ClaimBlocker, NodeId, Role};
 
 use super::convert::get_node_name;
 use crate::fleet::manifest::format_time;
@@ -31,6 +31,20 @@ pub fn list_operator_warnings(snapshot: &Snapshot, node: NodeId, now: Timestamp)
             "only some pages of manifest {number} have arrived; if that lasts, run `cairn fleet pull` and `cairn fleet publish`"
         ));
     }
+    warnings.extend(fleet.claim_blocker.map(|blocker| {
+        match blocker {
+            ClaimBlocker::MissingPages => {
+                "checks fail until the rest of the manifest arrives, because it may add hazards; if \
+                                       that lasts, run `cairn fleet publish`"
+                    .into()
+            }
+            ClaimBlocker::UnfinishedImport => {
+                "checks fail until the previous fleet's observations are imported; run `cairn \
+                                           import`, and then `cairn fleet finish-import`"
+                    .into()
+            }
+        }
+    }));
     warnings.extend(fleet.retractions.ambiguous_periods.iter().map(|(source, period)| {
         format!(
             "the period from {} to {} is not retracted, because it may belong to {:?} or to another node with that index; run \

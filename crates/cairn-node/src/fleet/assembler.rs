@@ -7,19 +7,20 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cairn_model::alias::StreamId;
-use cairn_model::fleet::{Fleet, NodeId};
+use cairn_model::fleet::{ClaimBlocker, Fleet, NodeId, Retractions};
 use cairn_model::plan::ContactPlan;
 use cairn_model::record::{Audience, Record, RecordKind};
 use cairn_store::{Store, StoreError};
 
 use super::files::replace_file;
+use super::manifest::MissingChanges;
 use super::pages::{FileVersion, PageSet, Section, decode_record_file, encode_record_file, read_optional_record_file};
 use super::slices::{decode_slice, get_plan_audience, is_plan_complete};
 use super::{HeldPages, Keyring};
 
 /// The core stores only the newest version of a page, so the superseded pages that are in force have their own file. It is in
 /// the data directory, because the rest of a bundle may be read-only.
-const SUPERSEDED_FILE: &str = "superseded.records";
+pub const SUPERSEDED_FILE: &str = "superseded.records";
 /// The last complete manifest, written when the pages of the next one start to replace it.
 const COMPLETE_FILE: &str = "complete.records";
 
@@ -34,6 +35,7 @@ pub struct Assembler {
     is_plan_stale: bool,
     /// Whether the store may have a stream whose source the fleet's retractions lack.
     are_sources_stale: bool,
+    missing_retractions: Option<MissingRetractions>,
     data_directory: PathBuf,
     /// The content of [`SUPERSEDED_FILE`].
     saved_pages: Vec<Record>,
@@ -41,6 +43,13 @@ pub struct Assembler {
     saved_complete: PageSet,
     /// Whether `pages` has taken `saved_complete` into account, which needs the store's pages.
     is_complete_restored: bool,
+}
+
+/// The retractions of the pages that have not arrived, while those add no hazard unless one of these covers a correction.
+struct MissingRetractions {
+    retractions: Retractions,
+    /// See [`Store::has_retracted_correction`].
+    cursor: i64,
 }
 
 #[derive(Default)]
@@ -61,7 +70,7 @@ impl Assembler {
         let (saved_pages, saved_complete) = (read_file(SUPERSEDED_FILE), PageSet::from_iter(read_file(COMPLETE_FILE)));
         keyring.update_delegation(&saved_pages);
         let mut pages: HeldPages = records.into_iter().chain(saved_pages.clone()).collect();
-        let fleet = apply_manifest(&mut pages, &keyring)?;
+        let (fleet, missing_retractions) = apply_manifest(&mut pages, &keyring)?;
         let member = fleet.nodes.get(node.index()).context("the manifest is older than this node's certificate")?;
         let plan_audience = get_plan_audience(node, member.role);
         let plan = decode_slice(pages.get_plan_pages(), plan_audience)?;
@@ -75,6 +84,7 @@ impl Assembler {
             is_fleet_stale: false,
             is_plan_stale: false,
             are_sources_stale: true,
+            missing_retractions,
             data_directory: data_directory.into(),
             saved_pages,
             saved_complete,
@@ -185,7 +195,7 @@ impl Assembler {
 
     fn decode_fleet(&mut self) -> Result<Fleet> {
         let keyring = self.keyring.clone();
-        let mut fleet = apply_manifest(self.prepare_pages(), &keyring)?;
+        let (mut fleet, missing_retractions) = apply_manifest(self.prepare_pages(), &keyring)?;
         // If two copies of the operator's directory have enrolled this index, the other node may have won it.
         let (own, listed) = (&self.fleet.nodes[self.node.index()], fleet.nodes.get_mut(self.node.index()));
         let listed = listed.context("the manifest lacks this node")?;
@@ -197,7 +207,7 @@ impl Assembler {
         });
         fleet.areas = areas.cloned().collect();
         fleet.retractions.stream_sources.clone_from(&self.fleet.retractions.stream_sources);
-        self.are_sources_stale = true;
+        (self.are_sources_stale, self.missing_retractions) = (true, missing_retractions);
         Ok(fleet)
     }
 
@@ -206,9 +216,27 @@ impl Assembler {
         self.are_sources_stale |= self.fleet.retractions.lacks_source(stream);
     }
 
+    /// Adds to the fleet what depends on the content of `store`, and returns whether it has changed.
+    pub fn complete_fleet(&mut self, store: &Store) -> bool {
+        self.identify_streams(store) | self.check_missing_retractions(store)
+    }
+
+    /// Blocks the claims if a missing page retracts a stored correction, or while the store cannot tell. Returns whether that is a change.
+    fn check_missing_retractions(&mut self, store: &Store) -> bool {
+        let Some(MissingRetractions { retractions, cursor }) = &mut self.missing_retractions else { return false };
+        let result = store.has_retracted_correction(retractions, cursor);
+        let is_blocked =
+            result.inspect_err(|error| tracing::error!(%error, "cannot read the corrections")).unwrap_or(true);
+        let is_changed = is_blocked != self.fleet.claim_blocker.is_some();
+        if is_changed {
+            Arc::make_mut(&mut self.fleet).claim_blocker = is_blocked.then_some(ClaimBlocker::MissingPages);
+        }
+        is_changed
+    }
+
     /// Reads the sources that the fleet's retractions lack from `store`, and returns whether the fleet has changed. It reads
     /// nothing unless a period is retracted for an index that two nodes have. After an error, the next call tries again.
-    pub fn identify_streams(&mut self, store: &Store) -> bool {
+    fn identify_streams(&mut self, store: &Store) -> bool {
         let known_count = self.fleet.retractions.stream_sources.len();
         if self.are_sources_stale {
             let result = self.read_stream_sources(store);
@@ -260,9 +288,18 @@ impl Assembler {
     }
 }
 
-fn apply_manifest(pages: &mut HeldPages, keyring: &Keyring) -> Result<Fleet> {
+fn apply_manifest(pages: &mut HeldPages, keyring: &Keyring) -> Result<(Fleet, Option<MissingRetractions>)> {
     let manifest = pages.merge_manifest()?;
-    let fleet = Fleet { manifest_number: pages.get_manifest_number(), ..manifest.to_fleet()? };
+    let mut fleet = Fleet { manifest_number: pages.get_manifest_number(), ..manifest.to_fleet()? };
+    let mut missing_retractions = None;
+    match pages.classify_missing_pages(&manifest) {
+        _ if fleet.claim_blocker.is_some() => {}
+        MissingChanges::Harmless => {}
+        MissingChanges::Retractions(retractions) => {
+            missing_retractions = Some(MissingRetractions { retractions, cursor: 0 })
+        }
+        MissingChanges::MayAddHazard => fleet.claim_blocker = Some(ClaimBlocker::MissingPages),
+    }
     keyring.set_members(manifest.members);
-    Ok(fleet)
+    Ok((fleet, missing_retractions))
 }

@@ -22,7 +22,7 @@ pub const CA_FILE: &str = "ca.crt";
 pub const MANIFEST_FILE: &str = "manifest.records";
 pub const PLAN_FILE: &str = "plan.records";
 /// See [`ReceivedManifest`].
-const RECEIVED_FILE: &str = "received.records";
+pub const RECEIVED_FILE: &str = "received.records";
 
 /// What mutual TLS needs.
 pub struct Credentials {

@@ -17,12 +17,12 @@
 use std::cmp::Reverse;
 
 use anyhow::{Result, bail, ensure};
-use cairn_model::record::{Audience, Record, RecordKey};
+use cairn_model::record::{Audience, Record};
 
 use super::delegation::{find_generation, get_delegation_key, get_generation, is_void};
-use super::manifest::{Manifest, MergedMembers};
+use super::manifest::{Manifest, MergedMembers, MissingChanges};
 use super::pages::{PageSet, Section};
-use super::root::{find_complete_number, get_root_key, list_missing_pages, list_page_keys};
+use super::root::{classify_missing_pages, find_complete_number, get_root_key, list_page_keys};
 use super::slices::{self, descends_from, get_first_page};
 
 const MAX_LISTED_ENTRY_COUNT: usize = 5;
@@ -180,10 +180,12 @@ impl HeldPages {
         find_complete_number(&self.manifest).is_none().then(|| self.manifest.get_number())
     }
 
-    /// Returns whether the newest root lists a page of members, settings or retractions that has not arrived. Missing areas do
-    /// not count: they change no claim, and can take several passes.
-    pub fn lacks_listed_rules(&self) -> bool {
-        list_missing_pages(&self.manifest).into_iter().any(RecordKey::is_mergeable_page)
+    /// `manifest` is the result of [`Self::merge_manifest`]. A void page may be a thief's, so its successor can add any hazard.
+    pub fn classify_missing_pages(&self, manifest: &Manifest) -> MissingChanges {
+        if self.manifest.get(get_root_key()).is_some_and(|root| self.is_void(root)) {
+            return MissingChanges::MayAddHazard;
+        }
+        classify_missing_pages(&self.manifest, manifest)
     }
 
     /// Returns the newest version of each page.

@@ -8,13 +8,15 @@ mod confirmations;
 mod deployment;
 mod difference;
 mod displaced;
+mod hazard_rules;
 mod merge;
 mod publication;
+mod succession;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cairn_model::Timestamp;
-use cairn_model::fleet::{Area, DEFAULT_MAX_UNHEARD_STATIONS, Fleet, Member, NodeId, Retractions, Role};
+use cairn_model::fleet::{Area, ClaimBlocker, DEFAULT_MAX_UNHEARD_STATIONS, Fleet, Member, NodeId, Retractions, Role};
 use cairn_model::grid::Resolution;
 use cairn_model::header_codec::GROUPED_HEADER_FORMAT;
 use cairn_model::observation::BASIC_HEADER_FORMAT;
@@ -27,6 +29,8 @@ pub use self::areas::{has_exact_areas, has_whole_areas};
 use self::confirmations::ConfirmationEntry;
 pub use self::difference::format_time;
 pub use self::displaced::DisplacedEntry;
+pub(super) use self::hazard_rules::HazardRules;
+pub use self::hazard_rules::MissingChanges;
 pub(super) use self::merge::MergedMembers;
 pub use self::publication::Publication;
 use super::delegation::has_unknown_delegation_fields;
@@ -77,6 +81,11 @@ struct SettingsPage {
     max_unheard_number: u64,
     #[prost(message, repeated, tag = "13")]
     confirmations: Vec<ConfirmationEntry>,
+    /// See [`succession`].
+    #[prost(uint64, tag = "20")]
+    succession_number: u64,
+    #[prost(uint64, tag = "21")]
+    import_number: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -389,13 +398,10 @@ impl Manifest {
         Ok(manifest)
     }
 
-    pub fn to_fleet(&self) -> Result<Fleet> {
-        let SettingsPage { created_at, cycle_ms, cell_resolution, kinds, .. } = self.settings.clone();
-        let resolution = Resolution::try_from(u8::try_from(cell_resolution)?)?;
-        let kinds = kinds.into_iter().map(KindEntry::into_kind);
-        let mut retractions =
-            Retractions { unconfirmed_sources: self.list_unconfirmed_sources(), ..Retractions::default() };
-        for Retraction { target: entry, .. } in self.retractions.iter().filter(|retraction| !retraction.is_undone) {
+    /// Returns the ids and periods that `targets` stand for.
+    fn resolve_retractions<'a>(&self, targets: impl Iterator<Item = &'a RetractionTarget>) -> Result<Retractions> {
+        let mut retractions = Retractions::default();
+        for entry in targets {
             if let Some(prefix) = entry.id.first_chunk() {
                 retractions.id_prefixes.insert(u64::from_be_bytes(*prefix));
                 continue;
@@ -406,6 +412,15 @@ impl Manifest {
                 None => retractions.periods.push((source, period)),
             }
         }
+        Ok(retractions)
+    }
+
+    pub fn to_fleet(&self) -> Result<Fleet> {
+        let SettingsPage { created_at, cycle_ms, cell_resolution, kinds, .. } = self.settings.clone();
+        let resolution = Resolution::try_from(u8::try_from(cell_resolution)?)?;
+        let kinds = kinds.into_iter().map(KindEntry::into_kind);
+        let mut retractions = self.resolve_retractions(self.iter_retracted())?;
+        retractions.unconfirmed_sources.extend(self.list_unconfirmed_sources());
         for (member, index) in self.members.iter().zip(0..) {
             let displaced = member.displaced.iter().map(|entry| (&entry.name, entry.revoked_from));
             for (name, cutoff) in displaced.chain([(&member.name, member.revoked_from)]) {
@@ -430,6 +445,7 @@ impl Manifest {
             max_unheard_stations: self.get_max_unheard_stations(),
             later_stations: self.list_later_stations(),
             manifest_number: 0,
+            claim_blocker: self.is_import_unfinished().then_some(ClaimBlocker::UnfinishedImport),
         })
     }
 }

@@ -17,7 +17,7 @@ mod received;
 pub mod root;
 pub mod slices;
 
-pub use assembler::{Assembler, Changes};
+pub use assembler::{Assembler, Changes, SUPERSEDED_FILE};
 pub use bundle::{Bundle, CONFIG_FILE, Credentials, initialize_data_directory};
 pub use certificates::get_server_name;
 pub use held::{HeldPages, abbreviate_list};

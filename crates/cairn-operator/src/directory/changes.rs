@@ -102,7 +102,7 @@ impl Operator {
         })
     }
 
-    /// Lets `ids` of the revoked robot `name`, or all its observations if `ids` is empty, hide and supersede those of other
+    /// Lets `ids` of the revoked robot `name`, or all its observations if `ids` is empty, supersede others, and hide those of other
     /// robots. The latter ends when the revocation or its cutoff changes.
     pub fn confirm_observations(&mut self, name: &str, ids: &[[u8; 32]]) -> Result<()> {
         self.list_source_indexes(name)?;
@@ -224,6 +224,14 @@ impl Operator {
     pub fn enable_header_format(&mut self, header_format: u8) -> Result<()> {
         self.change_manifest(|manifest, _| {
             manifest.enable_header_format(header_format);
+            Ok(())
+        })
+    }
+
+    /// Signs that the stations have the observations of the previous fleet, which lets them claim completeness.
+    pub fn finish_import(&mut self) -> Result<()> {
+        self.change_manifest(|manifest, number| {
+            manifest.finish_import(number);
             Ok(())
         })
     }

@@ -74,7 +74,7 @@ fn forge_pages(directory: &Path) -> Vec<Record> {
     let mut pages: PageSet = retractions.chain(others).collect();
     let mut listed = pages.clone();
     listed.retain_pages(|page| Section::from_key(page.key) != Some(Section::Plan));
-    pages.insert(sign(get_root_key(), &encode_root(&listed)));
+    pages.insert(sign(get_root_key(), &encode_root(&listed, &manifest, &PageSet::default()).unwrap()));
     pages.iter().cloned().collect()
 }
 

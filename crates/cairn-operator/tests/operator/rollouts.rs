@@ -2,6 +2,8 @@
 
 use std::path::Path;
 
+use cairn_model::fleet::{Area, ClaimBlocker, Role};
+use cairn_model::grid::Resolution;
 use cairn_model::record::Record;
 use cairn_node::fleet::pages::{Section, get_page_index};
 use cairn_node::fleet::root::get_root_key;
@@ -10,7 +12,9 @@ use cairn_operator::Operator;
 
 use crate::assert_error;
 use crate::backups::copy_directory;
-use crate::bundles::{apply_records, build_areas, build_contacts, create_fleet, load_bundle};
+use crate::bundles::{
+    apply_records, build_areas, build_contacts, build_enrolment, build_kind, create_fleet, load_bundle,
+};
 
 /// Copies the robot's bundle out of the operator's directory, so that later changes do not reach it.
 fn install_robot(operator: &Operator) -> tempfile::TempDir {
@@ -222,5 +226,75 @@ fn node_reports_the_number_of_a_plan_only_with_its_last_page() {
             apply_records(bundle, &other_pages);
             assert_eq!(bundle.assembler.get_plan_number(), operator.get_plan_number());
         }
+    }
+}
+
+#[test]
+fn missing_pages_block_claims_only_if_they_can_add_a_hazard() {
+    type Change = fn(&mut Operator) -> anyhow::Result<()>;
+    fn set_history(operator: &mut Operator, max_history_s: f64) -> anyhow::Result<()> {
+        operator.update_settings(&[build_kind("hole", 1.0).with_max_history(Some(max_history_s))], None)
+    }
+    fn build_redrawn_areas() -> Vec<Area> {
+        let geometry = geo::wkt!(MULTIPOLYGON(((10.0 68.0, 10.1 68.0, 10.1 68.1, 10.0 68.0))));
+        [vec![Area::new("area-0".into(), geometry, Resolution::Ten)], build_areas(1..5)].concat()
+    }
+    let cases: [(&str, bool, Change); 21] = [
+        ("undone retraction", true, |operator| operator.undo_id_retractions(&[[1; 32]])),
+        ("undone part of a period", true, |operator| operator.undo_period_retraction("robot", 5..6)),
+        ("undo before other changes", true, |operator| {
+            operator.undo_id_retractions(&[[1; 32]])?;
+            operator.retract_ids(&[[3; 32]])?;
+            operator.set_address("robot", "127.0.0.1:8".parse()?)
+        }),
+        ("revoked robot", true, |operator| operator.revoke_node("robot", 100)),
+        ("readmitted robot", true, |operator| operator.undo_revocation("stolen")),
+        ("undone confirmation", true, |operator| operator.undo_confirmations("stolen", &[])),
+        ("new station", true, |operator| operator.add_nodes(vec![build_enrolment("new", Role::Station)])),
+        ("new distinct kind", true, |operator| operator.update_settings(&[build_kind("crack", 1.0)], None)),
+        ("longer history", true, |operator| set_history(operator, 2e6)),
+        ("redrawn area", true, |operator| operator.update_settings(&[], Some(&build_redrawn_areas()))),
+        ("area that returns redrawn", true, |operator| {
+            operator.update_settings(&[], Some(&build_areas(1..5)))?;
+            operator.update_settings(&[], Some(&build_redrawn_areas()))
+        }),
+        ("new retraction", false, |operator| operator.retract_ids(&[[3; 32]])),
+        ("new period", false, |operator| operator.retract_period("robot", 20..30)),
+        ("retraction and its undo", false, |operator| {
+            operator.retract_ids(&[[3; 32]])?;
+            operator.undo_id_retractions(&[[3; 32]])
+        }),
+        ("new robot", false, |operator| operator.add_nodes(vec![build_enrolment("new", Role::Robot)])),
+        ("revoked satellite", false, |operator| operator.revoke_node("satellite", 100)),
+        ("new key", false, |operator| operator.replace_key("satellite")),
+        ("new confirmation", false, |operator| operator.confirm_observations("stolen", &[[4; 32]])),
+        ("shorter history", false, |operator| set_history(operator, 5e5)),
+        ("new weight", false, |operator| operator.update_settings(&[build_kind("scan", 2.0)], None)),
+        ("new areas", false, |operator| {
+            operator.update_settings(&[], Some(&build_areas(0..6)))?;
+            operator.update_settings(&[], Some(&build_areas(0..7)))
+        }),
+    ];
+    let (directory, mut operator) = create_fleet();
+    operator.update_settings(&[], Some(&build_areas(0..5))).unwrap();
+    set_history(&mut operator, 1e6).unwrap();
+    operator.add_nodes(vec![build_enrolment("stolen", Role::Robot)]).unwrap();
+    operator.revoke_node("stolen", 100).unwrap();
+    operator.confirm_observations("stolen", &[[2; 32]]).unwrap();
+    // The root does not list all of these.
+    operator.retract_ids(&Vec::from_iter((100..140).map(|byte| [byte; 32]))).unwrap();
+    operator.retract_ids(&[[1; 32]]).unwrap();
+    operator.retract_period("robot", 0..10).unwrap();
+    let robot_directory = install_robot(&operator);
+    for (name, may_add_hazard, change) in cases {
+        let (_directory, mut copy) = copy_directory(directory.path());
+        change(&mut copy).unwrap();
+        let (mut robot, records) = (Bundle::load(robot_directory.path()).unwrap(), copy.list_records());
+        apply_records(&mut robot, &Vec::from_iter(records.iter().filter(|page| page.key == get_root_key()).cloned()));
+        assert!(robot.assembler.get_pages().find_partial_number().is_some(), "{name}");
+        let expected = may_add_hazard.then_some(ClaimBlocker::MissingPages);
+        assert_eq!(robot.assembler.get_fleet().claim_blocker, expected, "{name}");
+        apply_records(&mut robot, &records);
+        assert_eq!(robot.assembler.get_fleet().claim_blocker, None, "{name}");
     }
 }

@@ -14,7 +14,7 @@ use cairn_model::envelope::Envelope;
 use cairn_model::fleet::Retractions;
 use cairn_model::observation::ObservationId;
 use rusqlite::{Connection, OptionalExtension, Params};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
 use super::mark_retention::{Mark, select_retained_arrivals};
 use crate::error::Result;
@@ -47,42 +47,10 @@ pub fn sort_corrections(corrections: &mut Vec<StoredCorrection>) {
     corrections.dedup_by_key(|correction| (correction.predecessor_prefix, correction.successor));
 }
 
-/// The observations that a successor can supersede.
-#[derive(Clone, Copy)]
-enum Scope {
-    /// It is retracted.
-    Nothing,
-    /// It is [unconfirmed](Retractions::is_unconfirmed), and of this stream. That excludes the robot's confirmed
-    /// observations, which may stand in for another robot's.
-    SameSource(StreamId),
-    All,
-}
-
-impl Scope {
-    fn new(retractions: &Retractions, id: ObservationId, alias: Alias, captured_at: Timestamp) -> Self {
-        if retractions.matches_capture(id.to_prefix(), alias, captured_at) {
-            Self::Nothing
-        } else if retractions.is_unconfirmed(id.to_prefix(), alias.stream) {
-            Self::SameSource(alias.stream)
-        } else {
-            Self::All
-        }
-    }
-
-    fn contains(
-        self,
-        retractions: &Retractions,
-        predecessor_prefix: u64,
-        predecessor_stream: Option<StreamId>,
-    ) -> bool {
-        match self {
-            Self::Nothing => false,
-            Self::SameSource(stream) => predecessor_stream.is_some_and(|other| {
-                retractions.has_same_source(stream, other) && retractions.is_unconfirmed(predecessor_prefix, other)
-            }),
-            Self::All => true,
-        }
-    }
+/// Returns whether a successor supersedes its predecessors: it is neither retracted nor [unconfirmed](Retractions::is_unconfirmed).
+fn is_in_force(retractions: &Retractions, id: ObservationId, alias: Alias, captured_at: Timestamp) -> bool {
+    !retractions.matches_capture(id.to_prefix(), alias, captured_at)
+        && !retractions.is_unconfirmed(id.to_prefix(), alias.stream)
 }
 
 /// An observation that supersedes others.
@@ -114,18 +82,11 @@ impl Successor {
         self.predecessor_prefixes.iter().copied()
     }
 
-    /// Returns its corrections that apply to the observations of `streams`, which is by id prefix.
-    pub fn list_corrections(
-        &self,
-        retractions: &Retractions,
-        streams: &FxHashMap<u64, StreamId>,
-    ) -> Vec<StoredCorrection> {
+    /// Returns its corrections that apply to the observations with `id_prefixes`.
+    pub fn list_corrections(&self, retractions: &Retractions, id_prefixes: &FxHashSet<u64>) -> Vec<StoredCorrection> {
         let Self { id, alias, captured_at, .. } = *self;
-        let scope = Scope::new(retractions, id, alias, captured_at);
-        let is_applied = |prefix: &u64| {
-            streams.get(prefix).is_some_and(|stream| scope.contains(retractions, *prefix, Some(*stream)))
-        };
-        let prefixes = self.iter_predecessors().filter(is_applied);
+        let is_applied = is_in_force(retractions, id, alias, captured_at);
+        let prefixes = self.iter_predecessors().filter(|prefix| is_applied && id_prefixes.contains(prefix));
         prefixes
             .map(|predecessor_prefix| StoredCorrection { predecessor_prefix, successor: Some(id), captured_at })
             .collect()
@@ -153,12 +114,10 @@ impl Successor {
     }
 }
 
-/// Returns a stream of the observation with `id_prefix`, if its payload or its header is held.
-fn find_held_stream(connection: &Connection, id_prefix: u64) -> Result<Option<StreamId>> {
-    let sql =
-        "SELECT stream FROM payloads WHERE id_prefix = ?1 UNION ALL SELECT stream FROM headers WHERE id_prefix = ?1";
-    let stream = connection.prepare_cached(sql)?.query_row([id_prefix.cast_signed()], |row| row.get::<_, i64>(0));
-    Ok(stream.optional()?.map(|stream| StreamId(stream.cast_unsigned())))
+/// Returns whether the payload or the header of the observation with `id_prefix` is held.
+fn is_held(connection: &Connection, id_prefix: u64) -> Result<bool> {
+    let sql = "SELECT 1 FROM payloads WHERE id_prefix = ?1 UNION ALL SELECT 1 FROM headers WHERE id_prefix = ?1";
+    Ok(connection.prepare_cached(sql)?.exists([id_prefix.cast_signed()])?)
 }
 
 /// Returns the held predecessors that could lose their marks without the row `arrival`, which is that of `successor`.
@@ -170,7 +129,7 @@ fn list_dependent_predecessors(connection: &Connection, arrival: i64, successor:
     let mut predecessors = Vec::new();
     if !statement.exists((successor.id.to_prefix().cast_signed(), arrival, successor.id.0))? {
         for prefix in &successor.predecessor_prefixes {
-            predecessors.extend(find_held_stream(connection, *prefix)?.map(|_| *prefix));
+            predecessors.extend(is_held(connection, *prefix)?.then_some(*prefix));
         }
     }
     Ok(predecessors)
@@ -240,6 +199,24 @@ pub fn decode_prefixes(encoded: &[u8]) -> impl Iterator<Item = u64> {
     encoded.as_chunks().0.iter().map(|prefix| u64::from_be_bytes(*prefix))
 }
 
+/// Returns whether `retractions` cover a successor that has arrived after `cursor`. Advances `cursor` past those that they do not.
+pub fn has_retracted_successor(connection: &Connection, retractions: &Retractions, cursor: &mut i64) -> Result<bool> {
+    let sql = format!(
+        "SELECT arrival, id, stream, sequence, {CAPTURED_AT} FROM successors WHERE arrival > ? ORDER BY arrival"
+    );
+    let mut statement = connection.prepare_cached(&sql)?;
+    let mut rows = statement.query([*cursor])?;
+    while let Some(row) = rows.next()? {
+        let (arrival, id, stream, sequence, captured_at): (i64, [u8; 32], i64, u32, Timestamp) = row.try_into()?;
+        let alias = Alias { stream: StreamId(stream.cast_unsigned()), sequence };
+        if retractions.matches_capture(ObservationId(id).to_prefix(), alias, captured_at) {
+            return Ok(true);
+        }
+        *cursor = arrival;
+    }
+    Ok(false)
+}
+
 /// Returns the id prefixes that the payloads and headers with the numbers `arrivals` supersede.
 pub fn list_predecessors(connection: &Connection, arrivals: RangeInclusive<i64>) -> Result<Vec<u64>> {
     select_predecessors(connection, "arrival", arrivals)
@@ -273,19 +250,15 @@ pub fn find_corrections(
     id_prefixes: impl IntoIterator<Item = u64>,
     retractions: &Retractions,
 ) -> Result<Vec<StoredCorrection>> {
-    find_corrections_through(connection, id_prefixes, retractions, i64::MAX, |prefix| {
-        find_held_stream(connection, prefix)
-    })
+    find_corrections_through(connection, id_prefixes, retractions, i64::MAX)
 }
 
-/// As [`find_corrections`], without the successors that arrived after `last_arrival`. `find_stream` returns the stream of a
-/// predecessor, which decides whether a revoked robot can correct it.
+/// As [`find_corrections`], without the successors that arrived after `last_arrival`.
 pub fn find_corrections_through(
     connection: &Connection,
     id_prefixes: impl IntoIterator<Item = u64>,
     retractions: &Retractions,
     last_arrival: i64,
-    find_stream: impl Fn(u64) -> Result<Option<StreamId>>,
 ) -> Result<Vec<StoredCorrection>> {
     let ranges = forgotten::list_ranges(connection)?;
     if ranges.is_empty() && !connection.prepare_cached("SELECT 1 FROM corrections")?.exists([])? {
@@ -298,11 +271,9 @@ pub fn find_corrections_through(
         "SELECT id, stream, sequence, {CAPTURED_AT} FROM corrections CROSS JOIN successors USING (arrival)
          WHERE predecessor = ? AND corrections.arrival <= ?"
     ))?;
-    let find_stream = |prefix| if retractions.unconfirmed_sources.is_empty() { Ok(None) } else { find_stream(prefix) };
     let mut corrections = Vec::new();
     for range in ranges.iter().filter(|range| prefixes.binary_search(&range.predecessor.cast_signed()).is_ok()) {
-        corrections
-            .extend((!range.is_void(retractions, find_stream(range.predecessor)?)).then(|| range.to_correction()));
+        corrections.extend((!range.is_void(retractions)).then(|| range.to_correction()));
     }
     let mut remaining = &prefixes[..];
     while let Some(first) = remaining.first()
@@ -314,13 +285,11 @@ pub fn find_corrections_through(
             continue;
         }
         let predecessor_prefix = predecessor.cast_unsigned();
-        let predecessor_stream = find_stream(predecessor_prefix)?;
         let mut rows = successors_statement.query([predecessor, last_arrival])?;
         while let Some(row) = rows.next()? {
             let (successor, captured_at) = (ObservationId(row.get(0)?), row.get(3)?);
             let alias = Alias { stream: StreamId(row.get::<_, i64>(1)? as u64), sequence: row.get(2)? };
-            let scope = Scope::new(retractions, successor, alias, captured_at);
-            if scope.contains(retractions, predecessor_prefix, predecessor_stream) {
+            if is_in_force(retractions, successor, alias, captured_at) {
                 corrections.push(StoredCorrection { predecessor_prefix, successor: Some(successor), captured_at });
             }
         }

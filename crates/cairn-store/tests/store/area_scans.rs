@@ -401,7 +401,7 @@ fn each_of_three_thousand_deleted_corrections_leaves_its_mark_or_an_unknown_one(
 }
 
 #[test]
-fn marks_of_a_revoked_robot_apply_only_to_its_own_observations_or_if_confirmed() {
+fn marks_of_a_revoked_robot_apply_only_if_confirmed() {
     let mut marked = MarkedStore::new(&Vec::from_iter(0..3000), |_| false);
     let revoke_source = |marked: &MarkedStore, confirmed: &[Sample]| {
         let source = UnconfirmedSource {
@@ -411,7 +411,12 @@ fn marks_of_a_revoked_robot_apply_only_to_its_own_observations_or_if_confirmed()
         };
         marked.find_successors(Retractions { unconfirmed_sources: vec![source], ..Retractions::default() })
     };
-    assert_eq!(revoke_source(&marked, &[]), marked.find_successors(Retractions::default()));
+    assert_ne!(marked.find_successors(Retractions::default()), [].into());
+    assert_eq!(
+        revoke_source(&marked, &[]),
+        [].into(),
+        "an unconfirmed correction withdraws its own robot's observation"
+    );
 
     let Sample { envelope, payload } = Sample::new(0, 9);
     let header = Header::for_payload(Metadata { source: "station-0".into(), ..create_metadata(0) }, &payload);

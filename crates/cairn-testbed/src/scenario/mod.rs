@@ -119,6 +119,7 @@ impl Scenario {
             max_unheard_stations: cairn_model::fleet::DEFAULT_MAX_UNHEARD_STATIONS,
             later_stations: Default::default(),
             manifest_number: 0,
+            claim_blocker: None,
         }
     }
 

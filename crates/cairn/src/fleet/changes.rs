@@ -38,7 +38,7 @@ pub enum Change {
         #[arg(long, conflicts_with_all = ["cutoff", "force"])]
         undo: bool,
     },
-    /// Let a revoked robot's observations hide and supersede those of other robots again
+    /// Let a revoked robot's observations supersede and hide others again
     Confirm {
         /// The revoked robot
         name: String,
@@ -111,7 +111,7 @@ fn apply_change(operator: &mut Operator, change: Change) -> Result<()> {
             if fleet.retractions.unconfirmed_sources.iter().any(|source| fleet.nodes[source.node.index()].name == name)
             {
                 print_line(format!(
-                    "The corrections and scans of {name:?} now replace nothing of other robots. If nobody else has had its \
+                    "The corrections of {name:?} now withdraw nothing, and its scans hide none of other robots. If nobody else has had its \
                      key, restore them with `cairn fleet confirm`."
                 ))?;
             }

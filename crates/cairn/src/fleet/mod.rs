@@ -5,6 +5,7 @@ mod enrolment;
 mod retraction;
 pub mod show;
 pub mod station;
+pub mod succession;
 mod upgrades;
 
 use std::path::PathBuf;
@@ -22,6 +23,7 @@ use jiff::Timestamp;
 
 use self::changes::{Change, sign_change};
 use self::show::{ShowArguments, show_differences, show_manifest};
+use self::succession::{FinishArguments, run_finish_command};
 use self::upgrades::{UpgradeArguments, delegate_signing};
 use crate::connection::Connection;
 use crate::output::print_line;
@@ -92,6 +94,8 @@ enum Command {
         #[command(flatten)]
         connection: Connection,
     },
+    /// Declare that the stations have all observations of the previous fleet, and publish that; until then, checks fail
+    FinishImport(FinishArguments),
     /// On a node: prepare the data directory on a new or replaced disk
     InitDisk {
         /// The node's bundle, whose node.toml names the data directory
@@ -118,7 +122,7 @@ pub fn run_command(Arguments { directory: FleetDirectory { path }, command }: Ar
             let fleet = Operator::create_successor(&path, &previous)?.get_fleet()?;
             print_line(format!(
                 "Created a fleet with the {} nodes of {} in {}. Add each node's node.toml to its new bundle, and import the \
-                 previous disks and archives with `cairn import`.",
+                 previous disks and archives with `cairn import`. Checks fail until that is finished.",
                 fleet.nodes.len(),
                 previous.display(),
                 path.display()
@@ -146,6 +150,7 @@ pub fn run_command(Arguments { directory: FleetDirectory { path }, command }: Ar
             station::publish_directory(&mut Operator::open(&path)?, &connection, discard)?;
         }
         Command::Pull { root_only, connection } => station::pull_directory(&path, &connection, root_only)?,
+        Command::FinishImport(arguments) => run_finish_command(&mut Operator::open(&path)?, arguments)?,
         Command::InitDisk { bundle_directory } => {
             initialize_data_directory(&bundle_directory)?;
             print_line(format!("The data directory of {} is ready.", bundle_directory.display()))?;

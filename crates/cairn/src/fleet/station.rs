@@ -7,11 +7,12 @@ use cairn_client::{Client, Role, Status};
 use cairn_model::record::Record;
 use cairn_node::config::Scope;
 use cairn_node::fleet::delegation::{get_delegation_key, is_delegable};
-use cairn_node::fleet::manifest::{MemberEntry, Publication};
+use cairn_node::fleet::manifest::{Manifest, MemberEntry, Publication};
 use cairn_node::fleet::pages::split_by_size;
 use cairn_node::fleet::{HeldPages, abbreviate_list};
 use cairn_operator::Operator;
 
+use super::upgrades::require_upgraded_stations;
 use crate::connection::Connection;
 use crate::output::{print_line, print_lines};
 
@@ -63,6 +64,10 @@ impl<'a> Recipient<'a> {
             "the station lacks the new signing key; run `cairn fleet publish` first, without --manifest-only"
         );
         Ok(())
+    }
+
+    pub fn get_manifest(&self) -> Result<Manifest> {
+        self.in_force.to_manifest()
     }
 
     pub fn get_status(&self) -> &Status {
@@ -132,6 +137,9 @@ pub fn publish_manifest(operator: &mut Operator, connection: &Connection) -> Res
 pub fn publish_directory(operator: &mut Operator, connection: &Connection, may_discard: bool) -> Result<()> {
     connection.run_requests(Scope::Admin, async |client| {
         let recipient = Recipient::connect(client, operator, true).await?;
+        if recipient.in_force.get_generation() == 0 && operator.get_generation() > 0 {
+            require_upgraded_stations(operator, &client.get_fleet().await?.nodes)?;
+        }
         let discarded = operator.list_discarded_changes(&recipient.in_force)?;
         ensure!(
             discarded.is_empty() || may_discard,

@@ -2,13 +2,14 @@
 //!
 //! A node of release 0.1.0 closes a link on header format 2, so one footprint could stop its uploads. A node of release 0.2.0
 //! cannot verify format 3, so it would learn of a hazard only from a peer that has the payload. A node of release 0.4.0 verifies
-//! no signing key: it goes on linking and saving, but takes and relays no plan, retraction or area that one has signed.
+//! no signing key, so it takes no plan, retraction or area that one has signed. Such a station would go on claiming without them.
 
 use std::path::Path;
 
-use anyhow::{Result, bail};
-use cairn_client::Health;
+use anyhow::{Result, bail, ensure};
+use cairn_client::{FleetNode, Health, Role};
 use cairn_node::config::Scope;
+use cairn_node::fleet::abbreviate_list;
 use cairn_operator::{Operator, ROOT_KEY_FILE, SIGNING_KEY_FILE};
 
 use crate::connection::Connection;
@@ -28,19 +29,22 @@ pub fn enable_header_format(operator: &mut Operator, header_format: u8, argument
         return print_line(format!("The manifest already allows header format {header_format}."));
     }
     let is_upgraded = |health: &Health| health.header_format >= Some(header_format.into());
-    check_upgrades(operator, arguments, &format!("read header format {header_format}"), is_upgraded)?;
+    let reports = fetch_reports(&arguments.connection)?;
+    check_upgrades(operator, &reports, arguments.force, &format!("read header format {header_format}"), is_upgraded)?;
     operator.enable_header_format(header_format)
 }
 
-/// Only the first delegation of a fleet that has nodes asks a station, and --force skips that: the root key's machine may be offline.
+/// Only the first delegation of a fleet that has nodes asks a station. With --force it needs none, because the root key's machine may
+/// be offline; `fleet publish` then checks the stations.
 pub fn delegate_signing(operator: &mut Operator, directory: &Path, arguments: UpgradeArguments) -> Result<()> {
     let is_first = operator.get_generation() == 0;
-    if is_first && !arguments.force && !operator.get_manifest().members.is_empty() {
-        let ability = "verify a signing key. Those of release 0.4.0 would go on linking and saving, but would get no plan, \
-                       retraction or area that it signs, and robots' checks would fail for lack of the last two";
-        check_upgrades(operator, arguments, ability, |health| {
-            health.details.as_ref().is_some_and(|it| it.run_id.is_some())
-        })?;
+    let is_offline = arguments.force && !arguments.connection.has_credentials();
+    if is_first && !is_offline && !operator.get_manifest().members.is_empty() {
+        let reports = fetch_reports(&arguments.connection)?;
+        let ability =
+            "verify a signing key. Those of release 0.4.0 would get no plan, retraction or area that it signs";
+        check_upgrades(operator, &reports, arguments.force, ability, verifies_signing_keys)?;
+        require_upgraded_stations(operator, &reports)?;
     }
     operator.delegate_signing()?;
     let [signing_path, root_path] = [SIGNING_KEY_FILE, ROOT_KEY_FILE].map(|name| directory.join(name));
@@ -53,31 +57,63 @@ pub fn delegate_signing(operator: &mut Operator, directory: &Path, arguments: Up
     ))
 }
 
-/// Lists the unrevoked nodes whose last report at a station fails `is_upgraded`. Without --force, any such node is an error.
+fn fetch_reports(connection: &Connection) -> Result<Vec<FleetNode>> {
+    connection.run_requests(Scope::Read, async |client| Ok(client.get_fleet().await?.nodes))
+}
+
+fn verifies_signing_keys(health: &Health) -> bool {
+    health.details.as_ref().is_some_and(|details| details.run_id.is_some())
+}
+
+/// Returns those of a station's `reports` whose nodes neither it nor the directory has revoked.
+fn iter_unrevoked<'a>(operator: &'a Operator, reports: &'a [FleetNode]) -> impl Iterator<Item = &'a FleetNode> {
+    reports.iter().filter(|report| {
+        let own = operator.get_manifest().members.iter().find(|member| member.name == report.name);
+        own.map_or(!report.revoked, |member| member.revoked_from.is_none())
+    })
+}
+
+/// Fails unless each unrevoked station among `reports` verifies a signing key. Nothing overrides that.
+pub fn require_upgraded_stations(operator: &Operator, reports: &[FleetNode]) -> Result<()> {
+    let outdated = iter_unrevoked(operator, reports)
+        .filter(|report| report.role == Role::Station && !report.health.as_ref().is_some_and(verifies_signing_keys));
+    let names = abbreviate_list(&Vec::from_iter(outdated.map(|report| format!("{:?}", report.name))));
+    ensure!(
+        names.is_empty(),
+        "nothing was changed, because these stations are not known to verify a signing key, and would certify ground without \
+         the hazards that it restores: {names}; upgrade or revoke them"
+    );
+    Ok(())
+}
+
+/// Lists the unrevoked nodes whose last report at a station fails `is_upgraded`. Unless `is_forced`, any such node is an error.
 fn check_upgrades(
     operator: &Operator,
-    arguments: UpgradeArguments,
+    reports: &[FleetNode],
+    is_forced: bool,
     ability: &str,
     is_upgraded: impl Fn(&Health) -> bool,
 ) -> Result<()> {
-    let reports = arguments.connection.run_requests(Scope::Read, async |client| Ok(client.get_fleet().await?.nodes))?;
-    // The directory's manifest may have nodes that the station's lacks.
-    let members = operator.get_fleet()?.nodes.into_iter().filter(|member| !member.is_revoked);
-    let rows: Vec<_> = members
-        .filter_map(|member| {
-            let report = reports.iter().find(|report| report.name == member.name);
-            let status = match report.and_then(|report| report.health.as_ref()) {
+    // Each of the two manifests may have nodes that the other lacks.
+    let members = operator.get_fleet()?.nodes;
+    let unreported =
+        members.iter().filter(|member| !member.is_revoked && reports.iter().all(|it| it.name != member.name));
+    let rows: Vec<_> = iter_unrevoked(operator, reports)
+        .map(|report| (&report.name, format_variant(report.role), report.health.as_ref()))
+        .chain(unreported.map(|member| (&member.name, format_variant(member.role), None)))
+        .filter_map(|(name, role, health)| {
+            let status = match health {
                 None => "unknown: no report has arrived".into(),
                 Some(health) if is_upgraded(health) => return None,
                 Some(health) => format!("an earlier one, as of {}", format_time(health.reported_at)),
             };
-            Some([member.name, format_variant(member.role), status])
+            Some([name.clone(), role, status])
         })
         .collect();
     if !rows.is_empty() {
         let node_count = rows.len();
         print_line(format_table(["NODE", "ROLE", "RELEASE"], rows))?;
-        if !arguments.force {
+        if !is_forced {
             bail!(
                 "nothing was changed, because {node_count} nodes are not known to {ability}; upgrade or revoke them and \
                  wait for their next contact, or pass --force"

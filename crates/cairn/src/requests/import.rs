@@ -1,6 +1,6 @@
 //! `cairn import`: sends the observations on a disk or in a bucket to a running station.
 //!
-//! The status is 1, and the rest is imported, if the source has any of these:
+//! It first [compares the manifests](super::import_manifests). The status is 1, and the rest is imported, if the source has any of these:
 //!
 //! - damaged or unreadable records, missing packs, an incomplete listing, a damaged newest manifest, or another fleet's
 //!   observations;
@@ -23,19 +23,17 @@ use cairn_model::alias::AliasSet;
 use cairn_model::chunk::ChunkHashes;
 use cairn_model::envelope::Envelope;
 use cairn_model::frame::Frame;
-use cairn_model::record::Record;
 use cairn_model::transfer::TransferClass;
 use cairn_node::config::Scope;
-use cairn_node::fleet::manifest::Manifest;
-use cairn_node::fleet::{HeldPages, abbreviate_list};
 use cairn_store::{Extracted, Extraction, IndexView, ListedPayload, scan_pack};
 use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::sync::mpsc;
 
+use super::import_manifests::SourceManifests;
 use super::import_sources::{ArchiveClaim, UnlistedArchive, find_data_directories};
 use crate::connection::{Connection, read_file};
-use crate::fleet::station::require_records;
+use crate::fleet::FleetDirectory;
 use crate::signals::run_until_signal;
 
 /// Requests in progress share the station's syncs.
@@ -49,6 +47,14 @@ pub struct Arguments {
     /// A node's data directory or bundle, an archive's directory, s3://BUCKET, or one .pack file; it is only read
     #[arg(required = true, value_name = "SOURCE")]
     sources: Vec<String>,
+    /// Import although the station lacks revocations, retractions or confirmations of the sources, such as a thief's
+    #[arg(long)]
+    discard: bool,
+    /// In a successor: sign and publish the keys that this robot has in the sources, so that its observations are valid
+    #[arg(long, value_name = "NAME")]
+    adopt: Vec<String>,
+    #[command(flatten)]
+    fleet_directory: FleetDirectory,
     #[command(flatten)]
     connection: Connection,
 }
@@ -60,13 +66,6 @@ enum Finding {
         payload: Bytes,
     },
     Damage(String),
-    /// The signed pages of an archive's manifest.
-    #[cfg_attr(not(feature = "archive"), expect(dead_code))]
-    Manifest {
-        pages: HeldPages,
-        /// Dropped once the station has answered. Only the manifest may list the sources of the observations.
-        _completion: std::sync::mpsc::Sender<()>,
-    },
     /// A data directory's index lists it, and its segments lack it.
     Absent(ListedPayload),
 }
@@ -78,7 +77,6 @@ enum Outcome {
     AlreadyHeld,
     Skipped(String),
     OnlyInArchive,
-    ManifestOffered,
 }
 
 #[derive(Default)]
@@ -91,9 +89,11 @@ struct Summary {
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
     let (mut sources, mut problems, mut unlisted_archives) = (Vec::new(), Vec::new(), Vec::new());
+    let mut manifests = SourceManifests::default();
     for text in &arguments.sources {
         for source in Source::parse(text, &mut problems)? {
             if let Source::DataDirectory(directory) = &source {
+                manifests.add_data_directory(Path::new(text), directory);
                 unlisted_archives.extend(UnlistedArchive::find(Path::new(text), directory)?);
             }
             sources.push(source);
@@ -112,6 +112,15 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     let result = arguments.connection.run_requests(Scope::Admin, async |client| {
         let status = client.get_status().await?;
         ensure!(status.role == Role::Station, "node {:?} is not a station", status.node);
+        #[cfg(feature = "archive")]
+        for problem in offer_archived_manifests(client, &sources, &mut manifests).await? {
+            summary.problem_count += 1;
+            eprintln!("skipped: {problem}");
+        }
+        if !arguments.adopt.is_empty() {
+            manifests.adopt_robots(client, &arguments.fleet_directory.path, &arguments.adopt).await?;
+        }
+        manifests.check_changes(client, arguments.discard).await?;
         run_until_signal(import_sources(client, sources, &mut summary)).await?.context("interrupted")
     });
     let Summary { imported_count, held_count, problem_count, only_in_archive_count } = summary;
@@ -125,7 +134,8 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     }
     let skipped_count = problem_count + only_in_archive_count;
     ensure!(skipped_count == 0, "{skipped_count} damaged, missing or refused item(s) were skipped");
-    Ok(())
+    let finish = async |client: &Client| manifests.finish_succession(client, &arguments.fleet_directory.path).await;
+    arguments.connection.run_requests(Scope::Admin, finish)
 }
 
 async fn import_sources(client: &Client, sources: Vec<Source>, summary: &mut Summary) -> Result<()> {
@@ -276,25 +286,40 @@ fn send_pack(name: &str, pack: &Bytes, has_expected_hash: bool, sender: &Finding
     })
 }
 
+/// Adds the newest manifest of each archive among `sources` to `manifests`, and returns the problems.
+#[cfg(feature = "archive")]
+async fn offer_archived_manifests(
+    client: &Client,
+    sources: &[Source],
+    manifests: &mut SourceManifests,
+) -> Result<Vec<String>> {
+    let mut problems = Vec::new();
+    for source in sources {
+        let Source::Archive(location) = source else { continue };
+        let read_manifest =
+            || anyhow::Ok(cairn_archive::read_newest_manifest(&cairn_archive::Bucket::open(location.clone())?, 0)?);
+        let search = tokio::task::block_in_place(read_manifest).with_context(|| format!("cannot read {location}"))?;
+        problems.extend(search.error.map(|error| error.to_string()));
+        let mut pages = cairn_node::fleet::HeldPages::default();
+        for page in super::import_manifests::decode_pages(search.files.iter().map(|file| file.bytes.clone()))? {
+            pages.insert_page(page);
+        }
+        if !search.files.is_empty()
+            && let Err(error) = manifests.add_archive(client, pages).await
+        {
+            problems.push(format!("the manifest: {error:#}"));
+        }
+    }
+    Ok(problems)
+}
+
 #[cfg(feature = "archive")]
 fn read_archive(location: cairn_archive::Location, sender: &FindingSender) -> Result<()> {
     let bucket = cairn_archive::Bucket::open(location)?;
     let cairn_archive::PackListing { packs, error } = cairn_archive::list_packs(&bucket, |_| true)?;
     ensure!(!packs.is_empty() || error.is_some(), "it holds no packs");
-    let search = cairn_archive::read_newest_manifest(&bucket, 0)?;
-    for error in error.into_iter().chain(search.error) {
+    if let Some(error) = error {
         send_finding(sender, Finding::Damage(error.to_string()))?;
-    }
-    if !search.files.is_empty() {
-        let mut pages = HeldPages::default();
-        for file in search.files {
-            for bytes in cairn_node::fleet::pages::split_record_file(file.bytes)? {
-                pages.insert_page(Record::parse(bytes)?);
-            }
-        }
-        let (_completion, completed) = std::sync::mpsc::channel();
-        send_finding(sender, Finding::Manifest { pages, _completion })?;
-        let _ = completed.recv();
     }
     for pack in packs.iter().rev() {
         match cairn_archive::read_pack(&bucket, &pack.hash) {
@@ -322,10 +347,6 @@ async fn import_findings<T: Send + 'static>(
     let import_finding = async |finding| match finding {
         Finding::Observation { envelope, payload } => import_observation(client, *envelope, payload).await,
         Finding::Damage(problem) => Ok(Outcome::Skipped(problem)),
-        Finding::Manifest { pages, _completion } => match offer_manifest(client, pages).await {
-            Ok(()) => Ok(Outcome::ManifestOffered),
-            Err(error) => Ok(Outcome::Skipped(format!("the manifest: {error:#}"))),
-        },
         Finding::Absent(ListedPayload { id: Some(id), .. }) if is_held(client, &id.to_string()).await? => {
             Ok(Outcome::AlreadyHeld)
         }
@@ -343,7 +364,6 @@ async fn import_findings<T: Send + 'static>(
             Outcome::Imported => summary.imported_count += 1,
             Outcome::AlreadyHeld => summary.held_count += 1,
             Outcome::OnlyInArchive => summary.only_in_archive_count += 1,
-            Outcome::ManifestOffered => {}
             Outcome::Skipped(problem) => {
                 summary.problem_count += 1;
                 bar.suspend(|| eprintln!("skipped: {problem}"));
@@ -351,46 +371,6 @@ async fn import_findings<T: Send + 'static>(
         }
     }
     reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-}
-
-/// Fails unless the station afterwards has every change in `pages`, or belongs to the successor of their fleet.
-async fn offer_manifest(client: &Client, mut pages: HeldPages) -> Result<()> {
-    let manifest = pages.merge_manifest()?;
-    let records = pages.list_applied_records();
-    let error = match client.publish_records(records.iter().map(Record::as_bytes)).await {
-        // Another root key has signed them, the station's manifest is newer, or the two have diverged.
-        Err(error) if matches!(error.get_status(), Some(400 | 409)) => error,
-        result => return Ok(result?),
-    };
-    let in_force = HeldPages::from_iter(require_records(client).await?);
-    if error.get_status() == Some(400) {
-        return compare_previous_manifest(&manifest, &in_force.to_manifest()?).ok_or(error.into());
-    }
-    let merged: HeldPages = in_force.iter().chain(&records).cloned().collect();
-    let changes = in_force.to_manifest()?.list_changes(&merged.to_manifest()?);
-    ensure!(
-        changes.is_empty(),
-        "that of the station has diverged from it, and lacks these changes: {}; repeat them, and publish",
-        abbreviate_list(&changes)
-    );
-    Ok(())
-}
-
-/// Returns `None` unless the fleet of `current` has succeeded that of `previous`. What `current` lacks is only a warning, because
-/// the holder of the leaked root key may have signed it.
-fn compare_previous_manifest(previous: &Manifest, current: &Manifest) -> Option<()> {
-    let (first_key, member) = (previous.members.first()?.keys.first()?, current.members.first()?);
-    member.keys.contains(first_key).then_some(())?;
-    let mut merged = current.clone();
-    merged.merge_manifest(previous);
-    let changes = current.list_changes(&merged);
-    if !changes.is_empty() {
-        eprintln!(
-            "warning: the previous fleet's manifest has these changes; repeat any that are yours: {}",
-            abbreviate_list(&changes)
-        );
-    }
-    Some(())
 }
 
 /// Returns whether the station's disk has the payload. Its index and its page cache may have a copy that is damaged or gone.

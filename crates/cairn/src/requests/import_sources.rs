@@ -25,9 +25,8 @@ impl UnlistedArchive {
         if Extraction::new(directory).lists_packed_payloads()? {
             return Ok(None);
         }
-        let bundle = if directory.ends_with(BUNDLED_DATA_DIRECTORY) { directory.parent() } else { None };
         let (mut has_archive, mut location) = (false, None);
-        for candidate in [directory, path].into_iter().chain(bundle) {
+        for candidate in [directory, path].into_iter().chain(find_bundle(directory)) {
             let content = std::fs::read(candidate.join(BINDING_FILE));
             has_archive |= !content.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound);
             if let Ok(ArchiveBinding { location, claim_id }) = serde_json::from_slice(&content.unwrap_or_default()) {
@@ -55,6 +54,11 @@ impl UnlistedArchive {
             self.directory
         )
     }
+}
+
+/// Returns the bundle that a data directory may be part of.
+pub fn find_bundle(directory: &Path) -> Option<&Path> {
+    directory.parent().filter(|_| directory.ends_with(BUNDLED_DATA_DIRECTORY))
 }
 
 pub struct ArchiveClaim {

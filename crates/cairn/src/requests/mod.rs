@@ -9,6 +9,7 @@ pub mod export;
 mod export_parquet;
 pub mod get;
 pub mod import;
+mod import_manifests;
 mod import_sources;
 pub mod intent;
 mod payload_file;

@@ -15,5 +15,6 @@ mod rollouts;
 mod routes;
 mod season;
 mod signing_keys;
+mod succession;
 mod tokens;
 mod workspace;

@@ -1,67 +1,127 @@
 //! Stations that have only some pages of a manifest.
 
 use std::fs;
-use std::time::Duration;
 
 use cairn_model::record::Record;
 use cairn_node::fleet::pages::{FileVersion, encode_record_file, split_record_file};
+use jiff::Timestamp;
 use serde_json::Value;
 
 use crate::admission::query_valley;
 use crate::restarts::{enrol_node, sign_plan};
-use crate::workspace::Workspace;
+use crate::workspace::{NodeProcess, Workspace};
 
-fn has_claim(status: &Value) -> bool {
-    status["claims"]["complete_through"].is_string()
+const QUERY: &str = "query --geometry area.geojson --all";
+
+fn read_claim(answer: &Value) -> Option<Timestamp> {
+    let coverage = &answer["coverage"]["thaw_hole"];
+    coverage["complete_through"].as_str().filter(|_| coverage["lacks_history"] == false)?.parse().ok()
 }
 
+pub fn is_current(answer: &Value, id: &str) -> bool {
+    let mut entries = ["features", "pending"].into_iter().flat_map(|member| answer[member].as_array().unwrap());
+    entries.any(|entry| entry["id"] == id && entry["properties"]["superseded_by"].as_array().is_none_or(Vec::is_empty))
+}
+
+pub fn declare_valley(workspace: &Workspace, robot: &str) {
+    query_valley(workspace, robot);
+    workspace.run_command(&format!("intent set next --geometry area.geojson --expected-at 10m --config {robot}"));
+}
+
+/// Waits until `node` has a claim of the present time, and returns its answer.
 #[track_caller]
-fn wait_for_claims(workspace: &Workspace, stations: &[&str], manifest_number: u64) {
-    for station in stations {
-        workspace
-            .wait_until(station, "status", |status| has_claim(status) && status["manifest_number"] == manifest_number);
+pub fn wait_for_new_claim(workspace: &Workspace, node: &str) -> Value {
+    let started_at = Timestamp::now();
+    workspace.wait_until(node, QUERY, |answer| read_claim(answer) > Some(started_at));
+    query_valley(workspace, node)
+}
+
+/// Waits until `node` warns that checks fail, and asserts that they do.
+#[track_caller]
+pub fn assert_claims_blocked(workspace: &Workspace, node: &str) {
+    workspace.wait_until(node, "status", |status| {
+        status["warnings"].to_string().contains("checks fail until") && status["claims"]["complete_through"].is_null()
+    });
+    assert_eq!(read_claim(&query_valley(workspace, node)), None, "{node}");
+}
+
+pub fn put_withdrawal(workspace: &Workspace, robot: &str, id: &str) -> String {
+    let arguments = format!("put payload.bin --kind passability_note --lat 68.01 --lon 20.01 --supersedes {id}");
+    workspace.request_json(robot, &arguments)["id"].as_str().unwrap().to_owned()
+}
+
+/// Restarts `courier` as a robot whose bundle has the directory's unpublished manifest, and whose pass ends after the root.
+fn spread_root(workspace: &Workspace, courier: NodeProcess) -> NodeProcess {
+    drop(courier);
+    let manifest = fs::read(workspace.0.path().join("fleet/manifest.records")).unwrap();
+    let root = Record::parse(split_record_file(manifest.into()).unwrap().remove(0)).unwrap();
+    workspace.write_file("courier/received.records", encode_record_file(FileVersion::One, [&root].into_iter()));
+    let (courier, warning) = (workspace.start_node("courier"), format!("only some pages of manifest {}", root.version));
+    for node in ["north", "south", "rover"] {
+        workspace.wait_until(node, "status", |status| status["warnings"].to_string().contains(&warning));
     }
+    courier
+}
+
+/// Returns the processes of the stations `north`, `south` and `east`, and of the robots `rover` and `courier`.
+fn start_fleet(workspace: &Workspace) -> [NodeProcess; 5] {
+    workspace.run_command("fleet init --cycle-s 60");
+    ["north", "south", "east"].iter().for_each(|name| enrol_node(workspace, name, "station"));
+    ["rover", "courier"].iter().for_each(|name| enrol_node(workspace, name, "robot"));
+    sign_plan(workspace, &["north,south", "north,east", "south,east", "rover,north", "courier,south"]);
+    let processes = ["north", "south", "east", "rover", "courier"].map(|name| workspace.install_bundle(name));
+    declare_valley(workspace, "rover");
+    processes
 }
 
 #[test]
-fn root_without_its_retractions_delays_only_the_first_claim_of_a_station_that_catches_up() {
-    let (workspace, stations) = (Workspace::new(), ["north", "south", "east"]);
-    workspace.run_command("fleet init");
-    stations.iter().for_each(|name| enrol_node(&workspace, name, "station"));
-    enrol_node(&workspace, "rover", "robot");
-    sign_plan(&workspace, &["north,south", "north,east", "south,east", "rover,south"]);
-    let [north, south, east] = stations.map(|name| workspace.install_bundle(name));
-    drop(workspace.install_bundle("rover"));
-    let previous_number = query_valley(&workspace, "south")["manifest_number"].as_u64().unwrap();
-    wait_for_claims(&workspace, &stations, previous_number);
-    // Without `east`, `south` claims and still catches up.
-    drop((south, east));
-    let _south = workspace.start_node("south");
-    wait_for_claims(&workspace, &["south"], previous_number);
-
-    // The robot stands for one whose bundle has an unpublished change, and whose pass ends after the root.
-    workspace.run_command(&format!("fleet retract {:064x}", 1));
-    let manifest = fs::read(workspace.0.path().join("fleet/manifest.records")).unwrap();
-    let root = Record::parse(split_record_file(manifest.into()).unwrap().remove(0)).unwrap();
-    workspace.write_file("rover/received.records", encode_record_file(FileVersion::One, [&root].into_iter()));
-    let _rover = workspace.start_node("rover");
-    workspace
-        .wait_until("north", "status", |status| status["warnings"].to_string().contains("only some pages of manifest"));
-    // The status has the warning before it would lose the claim.
-    std::thread::sleep(Duration::from_secs(2));
-    wait_for_claims(&workspace, &["north", "south"], previous_number);
-
-    drop(north);
+fn root_of_a_harmless_retraction_stops_no_robot_even_after_a_restart_beside_a_dead_station() {
+    let workspace = Workspace::new();
+    let [north, _south, east, _rover, courier] = start_fleet(&workspace);
+    let id = workspace.put_observation("courier", Timestamp::now());
+    workspace.wait_until_saved("courier", &id);
+    let previous_number = wait_for_new_claim(&workspace, "rover")["manifest_number"].clone();
+    wait_for_new_claim(&workspace, "south");
+    workspace.run_command(&format!("fleet retract {id}"));
+    let _courier = spread_root(&workspace, courier);
+    drop((north, east));
     let _north = workspace.start_node("north");
-    // A station that has compared state with another claims within 5 s.
-    std::thread::sleep(Duration::from_secs(6));
-    assert!(!has_claim(&workspace.request_json("north", "status")));
-    assert_eq!(query_valley(&workspace, "north")["manifest_number"], previous_number);
-    let _east = workspace.start_node("east");
-    wait_for_claims(&workspace, &["north"], previous_number);
+    let answer = wait_for_new_claim(&workspace, "rover");
+    assert!(answer["manifest_number"] == previous_number && is_current(&answer, &id), "{answer}");
+}
 
+/// `arguments` of `cairn fleet` restore the hazard `id`.
+#[track_caller]
+fn assert_checks_wait_for_pages(workspace: &Workspace, courier: NodeProcess, arguments: &str, id: &str) {
+    workspace.wait_until("rover", QUERY, |answer| read_claim(answer).is_some() && !is_current(answer, id));
+    workspace.run_command(&format!("fleet {arguments}"));
+    let _courier = spread_root(workspace, courier);
+    ["north", "south", "rover"].into_iter().for_each(|node| assert_claims_blocked(workspace, node));
     workspace.run_command("fleet publish --config north");
-    let number = query_valley(&workspace, "north")["manifest_number"].as_u64().unwrap();
-    assert!(number >= root.version);
-    wait_for_claims(&workspace, &stations, number);
+    assert!(is_current(&wait_for_new_claim(workspace, "rover"), id));
+}
+
+#[test]
+fn root_of_an_undone_retraction_fails_checks_until_its_pages_arrive() {
+    let workspace = Workspace::new();
+    let [_north, _south, _east, _rover, courier] = start_fleet(&workspace);
+    let id = workspace.put_observation("courier", Timestamp::now());
+    workspace.wait_until_saved("courier", &id);
+    workspace.run_command(&format!("fleet retract {id}"));
+    workspace.run_command("fleet publish --config north");
+    let number = workspace.request_json("north", "status")["manifest_number"].clone();
+    for node in ["south", "east", "rover", "courier"] {
+        workspace.wait_until(node, "status", |status| status["manifest_number"] == number);
+    }
+    assert_checks_wait_for_pages(&workspace, courier, &format!("retract --undo {id}"), &id);
+}
+
+#[test]
+fn root_of_a_retracted_withdrawal_fails_checks_until_its_pages_arrive() {
+    let workspace = Workspace::new();
+    let [_north, _south, _east, _rover, courier] = start_fleet(&workspace);
+    let id = workspace.put_observation("rover", Timestamp::now());
+    let withdrawal_id = put_withdrawal(&workspace, "rover", &id);
+    workspace.wait_until_saved("rover", &withdrawal_id);
+    assert_checks_wait_for_pages(&workspace, courier, &format!("retract {withdrawal_id}"), &id);
 }

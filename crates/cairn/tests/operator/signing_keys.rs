@@ -215,6 +215,33 @@ fn one_link_brings_a_new_signing_key_and_all_that_it_has_signed() {
     assert!(!workspace.run_command("fleet pull --root-only --fleet outdated --config north").contains("station lacks"));
 }
 
+/// A station that has not reported may run release 0.4.0, with which no other links.
+#[test]
+fn first_delegation_waits_for_each_station_and_for_nodes_that_the_directory_lacks() {
+    let workspace = Workspace::new();
+    workspace.run_command("fleet init");
+    ["north", "south"].into_iter().for_each(|name| enrol_node(&workspace, name, "station"));
+    sign_plan(&workspace, &["north,south"]);
+    workspace.copy_directory("fleet", "outdated");
+    enrol_node(&workspace, "rover", "robot");
+    let _north = workspace.install_bundle("north");
+    workspace.copy_directory("fleet/bundles/south", "south");
+    let refusal = r#"restores: "south"; upgrade or revoke"#;
+    let wait_for_report = |index: usize| {
+        workspace.wait_until("north", "status --fleet", |fleet| fleet["nodes"][index]["health"].is_object());
+    };
+    wait_for_report(0);
+    workspace.assert_refused("fleet delegate --force --config north", refusal);
+    workspace.run_command("fleet delegate --force");
+    workspace.assert_refused("fleet publish --config north", refusal);
+
+    let _south = workspace.start_node("south");
+    wait_for_report(1);
+    workspace.assert_refused("fleet delegate --fleet outdated --config north", "1 nodes are not known");
+    workspace.run_command("fleet publish --config north");
+    wait_until_applied(&workspace, "fleet", &["north", "south"]);
+}
+
 #[test]
 fn successor_imports_the_archive_and_the_unsaved_observations_of_the_previous_fleet() {
     let (workspace, release) = (Workspace::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released/6ddc201"));
@@ -241,7 +268,8 @@ fn successor_imports_the_archive_and_the_unsaved_observations_of_the_previous_fl
     assert!(*retractions == previous["retractions"] && retractions[0].is_string());
 
     let sources = ["south", "south/archive", "robot"].map(|name| format!("previous/bundles/{name}")).join(" ");
-    assert_eq!(workspace.read_warnings(&format!("import {sources} --config north")), "");
+    let warnings = workspace.read_warnings(&format!("import {sources} --config north"));
+    assert!(warnings.lines().count() == 1 && warnings.contains("the sources lack the disks of north"), "{warnings}");
     let expected: Value = serde_json::from_slice(&fs::read(format!("{release}/expected.json")).unwrap()).unwrap();
     assert!(expected["robot"]["backlog_count"].as_u64() > Some(0));
     for observation in ["south", "robot"].iter().flat_map(|node| expected[node]["observations"].as_array().unwrap()) {

@@ -59,6 +59,7 @@ fn create_manifest() -> Fleet {
         max_unheard_stations: 1,
         later_stations: Default::default(),
         manifest_number: 0,
+        claim_blocker: None,
     }
 }
 

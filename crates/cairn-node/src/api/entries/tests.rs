@@ -38,6 +38,7 @@ fn create_fleet() -> Fleet {
         max_unheard_stations: 1,
         later_stations: Default::default(),
         manifest_number: 1,
+        claim_blocker: None,
     }
 }
 

@@ -167,9 +167,13 @@ impl Manifest {
 
     /// Ignores the order of the areas, which [`Self::decode`] does not preserve.
     fn has_same_areas(&self, other: &Self) -> bool {
-        let [own, others] = [self, other]
-            .map(|manifest| HashMap::<_, _>::from_iter(manifest.areas.iter().map(|area| (&area.name, area))));
-        own == others
+        self.includes_areas(other) && other.includes_areas(self)
+    }
+
+    /// Returns whether this manifest has each area of `other`, with the same polygon.
+    pub(super) fn includes_areas(&self, other: &Self) -> bool {
+        let own = HashMap::<_, _>::from_iter(self.areas.iter().map(|area| (&area.name, area)));
+        other.areas.iter().all(|area| own.get(&area.name) == Some(&area))
     }
 
     /// Returns at least `min_page_count` page bodies, because records are never deleted.

@@ -1,7 +1,7 @@
 //! The operator's confirmations of the observations of revoked robots.
 //!
 //! Whoever has a robot's key chooses the capture times that it signs, so a cutoff cannot separate genuine observations
-//! from false ones. Without a confirmation, they [hide nothing](Retractions::is_unconfirmed) of other robots.
+//! from false ones. Without a confirmation, they [supersede nothing](Retractions::is_unconfirmed), and hide nothing of other robots.
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -56,27 +56,32 @@ pub fn merge_confirmations(entries: &mut Vec<ConfirmationEntry>, others: &[Confi
 }
 
 /// A robot, or a node that has lost its index to `member`, with a cutoff.
-struct RevokedSource<'a> {
+pub(super) struct RevokedSource<'a> {
     member: &'a MemberEntry,
     index: NodeId,
-    name: &'a str,
-    revocation_number: u64,
+    pub name: &'a str,
+    pub cutoff: Timestamp,
+    pub revocation_number: u64,
 }
 
 impl Manifest {
-    fn iter_revoked_sources(&self) -> impl Iterator<Item = RevokedSource<'_>> {
+    pub(super) fn iter_revoked_sources(&self) -> impl Iterator<Item = RevokedSource<'_>> {
         self.members.iter().zip(0..).flat_map(|(member, index)| {
-            let own = (member.revoked_from.is_some() && member.to_member().role == Role::Robot)
-                .then_some((&member.name, member.revocation_number));
-            let displaced = member.displaced.iter().filter(|entry| entry.revoked_from.is_some());
-            let sources = displaced.map(|entry| (&entry.name, entry.revocation_number)).chain(own);
-            sources.map(move |(name, revocation_number)| RevokedSource {
-                member,
-                index: NodeId(index),
-                name,
-                revocation_number,
+            let own = (member.to_member().role == Role::Robot).then_some((
+                &member.name,
+                member.revoked_from,
+                member.revocation_number,
+            ));
+            let displaced =
+                member.displaced.iter().map(|entry| (&entry.name, entry.revoked_from, entry.revocation_number));
+            displaced.chain(own).filter_map(move |(name, cutoff, revocation_number)| {
+                Some(RevokedSource { member, index: NodeId(index), name, cutoff: cutoff?, revocation_number })
             })
         })
+    }
+
+    pub(super) fn iter_undone_confirmations(&self) -> impl Iterator<Item = &ConfirmationEntry> {
+        self.settings.confirmations.iter().filter(|entry| entry.is_undone)
     }
 
     fn find_revocation_number(&self, name: &str) -> Option<u64> {

@@ -1,6 +1,6 @@
 //! What distinguishes two manifests, in words for the operator.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use cairn_model::Timestamp;
 
@@ -17,6 +17,22 @@ impl Manifest {
         self.list_retraction_changes(next, &mut changes);
         self.list_confirmation_changes(next, &mut changes);
         self.list_area_changes(next, &mut changes);
+        changes
+    }
+
+    /// Returns those of [`Self::list_changes`] that decide whether a stored observation counts: robots' revocations, retractions
+    /// and confirmations.
+    pub fn list_trust_changes(&self, next: &Self) -> Vec<String> {
+        let [cutoffs, next_cutoffs] = [self, next].map(|manifest| {
+            BTreeMap::from_iter(manifest.iter_revoked_sources().map(|source| (source.name, source.cutoff)))
+        });
+        let names = BTreeSet::from_iter(cutoffs.keys().chain(next_cutoffs.keys())).into_iter();
+        let mut changes =
+            Vec::from_iter(names.filter_map(|name| {
+                describe_revocation(name, cutoffs.get(name).copied(), next_cutoffs.get(name).copied())
+            }));
+        self.list_retraction_changes(next, &mut changes);
+        self.list_confirmation_changes(next, &mut changes);
         changes
     }
 
@@ -42,6 +58,10 @@ impl Manifest {
         let (count, next_count) = (self.get_max_unheard_stations(), next.get_max_unheard_stations());
         if count != next_count {
             changes.push(format!("change max_unheard_stations from {count} to {next_count}"));
+        }
+        if self.is_import_unfinished() != next.is_import_unfinished() {
+            let verb = if next.is_import_unfinished() { "await" } else { "finish" };
+            changes.push(format!("{verb} the import of the previous fleet"));
         }
         for entry in &next.settings.kinds {
             let (name, values) = (&entry.name, describe_kind(entry));

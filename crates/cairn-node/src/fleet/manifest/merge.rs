@@ -150,6 +150,9 @@ impl SettingsPage {
     fn merge_settings(&mut self, other: Self, precedence: Precedence) -> bool {
         let mut is_changed = other.header_format > self.header_format;
         self.header_format = self.header_format.max(other.header_format);
+        is_changed |= other.succession_number > self.succession_number || other.import_number > self.import_number;
+        self.succession_number = self.succession_number.max(other.succession_number);
+        self.import_number = self.import_number.max(other.import_number);
         // Equal numbers select the lower count, which is the stricter one.
         let rank = |page: &Self| (page.max_unheard_number, Reverse(page.max_unheard_stations));
         if rank(&other) > rank(self) {
@@ -207,7 +210,7 @@ impl MemberEntry {
     }
 
     /// Makes the keys of `loser` replaced keys of this node: they open no link, and what they signed stays valid.
-    fn displace_node(&mut self, loser: Self) {
+    pub fn displace_node(&mut self, loser: Self) {
         self.add_displaced(&loser);
         self.add_replaced_keys(loser.keys);
     }

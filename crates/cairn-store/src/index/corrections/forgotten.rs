@@ -7,7 +7,6 @@
 use std::ops::RangeInclusive;
 
 use cairn_model::Timestamp;
-use cairn_model::alias::StreamId;
 use cairn_model::fleet::{NodeId, Retractions};
 use rusqlite::Connection;
 
@@ -27,13 +26,12 @@ impl ForgottenRange {
         StoredCorrection { predecessor_prefix: self.predecessor, successor: None, captured_at: *self.captured.start() }
     }
 
-    /// Returns whether none of the corrections can apply. `predecessor_stream` is `None` if the predecessor is not held.
-    pub fn is_void(&self, retractions: &Retractions, predecessor_stream: Option<StreamId>) -> bool {
+    /// Returns whether none of the corrections can apply.
+    pub fn is_void(&self, retractions: &Retractions) -> bool {
         let is_unconfirmed = retractions.unconfirmed_sources.iter().any(|source| {
             source.node == self.source && source.contested_name.is_none() && source.confirmed_id_prefixes.is_empty()
         });
-        self.is_retracted(retractions)
-            || (is_unconfirmed && predecessor_stream.is_none_or(|stream| stream.source() != self.source))
+        self.is_retracted(retractions) || is_unconfirmed
     }
 
     fn is_retracted(&self, retractions: &Retractions) -> bool {

@@ -114,6 +114,7 @@ impl History {
             max_unheard_stations: 1,
             later_stations: Default::default(),
             manifest_number: 0,
+            claim_blocker: None,
         };
         let directory = TempDir::new().unwrap();
         Store::initialize(directory.path(), "station", role).unwrap();
