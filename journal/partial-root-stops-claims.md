@@ -18,4 +18,6 @@ Once any station has the whole of a later manifest, [its states do not count](wi
 
 **Tests.** `cairn/tests/operator/rollouts.rs`. It replaces a test that required two running stations to stop.
 
+A [later fix](claim-outruns-missing-page.md) has replaced this rule.
+
 **Cost.** A station that restarts while another is dead and a root lacks its pages still makes no claim until a publication, and counts as unheard.

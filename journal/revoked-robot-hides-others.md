@@ -32,7 +32,7 @@ A confirmation of a whole robot names the number of its revocation. Comparing ch
 
 The same tester saw a full robot get back 18 of 18 displaced scans within a cycle of the revocation, and a robot of 0.4.0 under upgraded stations fail its check, as intended, until the operator confirmed the revoked robot.
 
-**What remains.** A thief's corrections still apply to that robot's own earlier observations. Voiding those would bring back everything that the robot had rightly corrected, so the operator retracts them, or confirms the originals.
+**What remains.** A thief's corrections still apply to that robot's own earlier observations. Voiding those would bring back everything that the robot had rightly corrected, so the operator retracts them, or confirms the originals. That was [later reversed](thief-withdraws-own-robots-hazards.md).
 An unconfirmed item on board ties with others that are over 10.6 half-lives old, which have the lowest level too, and so delays them until its eviction. A station with over 50,000 candidates prefetches neither, so an unconfirmed hazard then stays pending unless an intent names it.
 
 **Tests.** `tests/cases/revoked_robot_hides_others.py` and `revoked_robot_tile_opens_map.py`, on real processes, and the tests with `unconfirmed` or `confirmations` in their names.
