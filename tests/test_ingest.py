@@ -1,90 +1,26 @@
 """`cairn-ingest` against real nodes."""
 
-import contextlib
-import ipaddress
 import json
-import os
-import re
 import shutil
 import subprocess
-import sys
-import time
 import tomllib
 from collections import Counter
-from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
 import pytest
 import rasterio
 from cairn_client import CairnError
-from cairn_client.connection import read_config
 from cairn_client.ingest.kinds import DEFAULT_KINDS, HALF_LIFE_S
 
+from ingest_fleet import Fleet, list_child_ids, list_headers
 from ingest_support import CAPTURED_AT, create_points, write_cloud, write_photo, write_recording, write_sidecar
-from support import CAIRN, REPOSITORY, TIMEOUT_S, Endpoint, build_box, start_cairn, wait_until
+from support import CAIRN, REPOSITORY, TIMEOUT_S, build_box, wait_until
 from terrain_support import ORIGIN, UTM_6N, create_heights, write_raster
 
-CAIRN_INGEST = Path(sys.executable).with_name("cairn-ingest")
 KINDS_PATH = REPOSITORY / "crates/cairn-operator/src/ingest_kinds.toml"
-# No other process uses this loopback address.
-ADDRESS = ipaddress.IPv4Address(127 << 24 | 2 << 22 | os.getpid())
 GROUND = build_box(-150.1, 68.45, -149.7, 68.75)
 TIME_OPTION = ("--captured-at", CAPTURED_AT.isoformat())
-
-
-@dataclass
-class Fleet:
-    """A robot with lasting links to two stations, none of them started."""
-
-    directory: Path
-
-    def create(self, storage_bytes=10**8, max_payload_bytes=10**7, kinds=None):
-        shutil.rmtree(self.directory / "fleet", ignore_errors=True)
-        (self.directory / "nodes.csv").write_text(
-            "node,role,storage_bytes,address,api_listen\n"
-            + "".join(f"s{it},station,1000000000,{ADDRESS}:771{it},{ADDRESS}:770{it}\n" for it in (1, 2))
-            + f"rover,robot,{storage_bytes},,{ADDRESS}:7703\n"
-        )
-        links = "".join(f"0,86400,{node},s1,100000000,100000000\n" for node in ("s2", "rover"))
-        (self.directory / "contacts.csv").write_text(f"start_s,end_s,node_a,node_b,rate_ab_bps,rate_ba_bps\n{links}")
-        start = time.strftime("%FT%TZ", time.gmtime())
-        for arguments in (
-            ["fleet", "init", *(["--kinds", kinds] if kinds else [])],
-            ["fleet", "add", "--from", "nodes.csv"],
-            ["plan", "publish", "contacts.csv", "--start", start, "--offline"],
-        ):
-            subprocess.run([CAIRN, *arguments], cwd=self.directory, check=True, capture_output=True)
-        config_path = self.get_bundle("rover") / "node.toml"
-        config_path.write_text(re.sub(r"(?<=max_payload_bytes = )\d+", str(max_payload_bytes), config_path.read_text()))
-
-    def get_bundle(self, name):
-        return self.directory / "fleet/bundles" / name
-
-    @contextlib.contextmanager
-    def start_node(self, name):
-        with start_cairn("node", self.get_bundle(name)):
-            client = Endpoint(*read_config(self.get_bundle(name), "write")).create_client()
-            client.get_status()
-            yield client
-
-    def build_command(self, *arguments):
-        options = ["--config", self.get_bundle("rover"), "--state-directory", self.directory / "ledger"]
-        return [CAIRN_INGEST, self.directory / "files", *options, "--settling-time-s", "0", *arguments]
-
-    def run_ingest(self, *arguments, status=0):
-        result = subprocess.run(self.build_command(*arguments), capture_output=True, text=True, timeout=TIMEOUT_S)
-        assert result.returncode == status, result.stderr
-        assert "Traceback" not in result.stderr
-        return result.stderr
-
-    @contextlib.contextmanager
-    def start_watch(self, *arguments):
-        with subprocess.Popen(self.build_command("--watch", *arguments)) as process:
-            try:
-                yield process
-            finally:
-                process.kill()
 
 
 @pytest.fixture
@@ -96,10 +32,6 @@ def fleet(tmp_path):
 def files(tmp_path):
     (tmp_path / "files").mkdir()
     return tmp_path / "files"
-
-
-def list_headers(client):
-    return [header for page in client.iter_pages(partial=True) for header in page.observations]
 
 
 def list_names(client):
@@ -163,15 +95,16 @@ def test_repeats_add_nothing_and_a_changed_sidecar_corrects(fleet, files):
         headers = list_headers(client)
         shutil.rmtree(fleet.directory / "ledger")
         shutil.copy(path, files / "copy.jpg")
-        assert "3 of 3 files are stored, 1 of them" in fleet.run_ingest(*TIME_OPTION)
+        assert "3 of 3 files are stored, 3 of them" in fleet.run_ingest(*TIME_OPTION)
         assert list_headers(client) == headers
-        assert (headers[-1].properties["rig"], headers[-1].properties["file_name"]) == (7, "b.tif")
-        assert len(json.loads(client.get_payload(headers[-1].properties["properties_id"]))["notes"]) == 2000
+        raster, photo = (next(it for it in headers if it.kind == kind) for kind in ("elevation_raster", "photo"))
+        assert (raster.properties["rig"], raster.properties["file_name"]) == (7, "b.tif")
+        assert len(json.loads(client.get_payload(raster.properties["properties_id"]))["notes"]) == 2000
 
         (files / "copy.jpg").unlink()
         write_sidecar(path, lat=68.6, lon=-150)
         fleet.run_ingest()
-        assert [(it.lat, it.supersedes) for it in list_headers(client)[len(headers) :]] == [(68.6, [headers[0].id])]
+        assert [(it.lat, it.supersedes) for it in list_headers(client)[len(headers) :]] == [(68.6, [photo.id])]
 
     # A new fleet, or a new disk, lacks what the ledger lists.
     fleet.create()
@@ -197,8 +130,11 @@ def test_a_sidecar_withdraws_wrong_tiles_but_never_a_hazard(fleet, files):
         expected = [("orthophoto", pytest.approx(68.5, abs=0.02)), ("thaw_hole", 68.5), ("thaw_hole", 68.6)]
         assert list_current() == expected
         (files / "ndvi.tif.json").unlink()
-        assert "2 of them already" in fleet.run_ingest(*TIME_OPTION)
+        assert "is stored with a sidecar, but it now has none" in fleet.run_ingest(*TIME_OPTION, status=1)
         assert list_current() == expected
+        write_sidecar(files / "ndvi.tif")
+        fleet.run_ingest(*TIME_OPTION)
+        assert [kind for kind, _ in list_current()] == ["elevation_raster", "terrain_tile", "thaw_hole", "thaw_hole"]
 
 
 def test_missing_kind_gets_advice_that_works(fleet, files, tmp_path):
@@ -219,7 +155,8 @@ def test_ingest_starts_no_threads_for_linear_algebra(fleet, files):
     fleet.create()
     with fleet.start_node("rover") as client, fleet.start_watch(*TIME_OPTION) as watch:
         wait_until(lambda: list_headers(client))
-        assert len(list(Path(f"/proc/{watch.pid}/task").iterdir())) <= 2
+        [child_id] = list_child_ids(watch.pid)
+        assert sum(len(list(Path(f"/proc/{it}/task").iterdir())) for it in (watch.pid, child_id)) <= 3
 
 
 def test_watch_waits_for_the_writer_the_sidecar_and_the_node(fleet, files):

@@ -263,6 +263,10 @@ def test_a_band_that_does_not_name_elevation_is_ambiguous(tmp_path, dtype, label
     with pytest.raises(IngestError, match=r"may be elevation.*is_elevation.*a\.tif\.json"):
         read_file(path, **TIME)
     assert read_file(path, is_elevation=False, **TIME).tiles is None
+    if "description" in labels:
+        with pytest.raises(IngestError, match=f"{labels['description']}.*--is-elevation is true"):
+            read_file(path, is_elevation=True, **TIME)
+        write_sidecar(path, is_elevation=True)
     assert len(read_slopes_deg(read_file(path, is_elevation=True, **TIME))) == 400
 
 

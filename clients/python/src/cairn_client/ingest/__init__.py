@@ -1,5 +1,7 @@
 """The command `cairn-ingest`, which stores sensor files as observations. It needs the extra `terrain`.
 
-`command` runs the loop, `files` finds finished files, `formats` picks the module that reads one as a `piece.Content`,
-and `uploader` puts whatever `ledger` lacks of it. docs/ingest.md is the manual.
+`command` runs the passes of `ingester` under a `supervisor`. `discovery` lists the files, and `files` tells whether one
+is finished. `formats` picks the module that reads it as a `piece.Content`, with the values that `sidecar` decides.
+`reconciliation` then has `uploader` put what `ledger` lacks of it, and supersede what `corrections` finds outdated.
+docs/ingest.md is the manual.
 """

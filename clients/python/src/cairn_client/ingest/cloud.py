@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import laspy
+import lazrs  # type: ignore[import-untyped]
 import numpy as np
 from affine import Affine
 from laspy import LasHeader, PackedPointRecord
@@ -25,7 +26,7 @@ from .ground import MASK_SIDE_COUNT, Ground, enclose_mask
 from .kinds import CLOUD_KIND
 from .las_crs import read_las_crs
 from .piece import Content, Piece, build_indivisible_piece, read_file
-from .sidecar import Hints, describe_crs
+from .sidecar import Hints, Statement, describe_crs
 from .spool import Spool
 from .times import convert_gps_time
 
@@ -36,6 +37,12 @@ CHUNK_BYTES = 16 << 20
 MAX_PART_BYTES = 64 << 20
 MAX_PART_COUNT = 256
 WEEK_S = 604_800
+# A survey can continue past the end of its week, and a sensor without a fix counts from its start. Without the header's
+# flag for standard time, values below the second limit give no date, and with it those below the first.
+MAX_FLAGGED_WEEK_TIME_S, MAX_WEEK_TIME_S = 4 * WEEK_S, 52 * WEEK_S
+# A file that ends with this many records of zero bytes was preallocated, and is not yet filled.
+ZERO_RECORD_COUNT = 16
+EXTENDED_RECORD_HEADER_BYTES = 60
 ADJUSTED_TIME_OFFSET_S = 1e9
 # ASPRS classes: ground, model key point and road surface; low and high noise; water.
 GROUND_CLASSES, NOISE_CLASSES, WATER_CLASS = [2, 8, 11], [7, 18], 9
@@ -168,11 +175,14 @@ def spool_points(path: Path) -> tuple[LasHeader, Spool, float | None]:
         for points in reader.chunk_iterator(CHUNK_BYTES // header.point_format.size):
             spool.append_records(0, points.array)
             point_count += len(points)
+            last_records = points.array[-ZERO_RECORD_COUNT:]
             if "gps_time" in header.point_format.dimension_names:
                 times_s = np.asarray(points.gps_time)
                 min_time_s = min(min_time_s, times_s.min(where=np.isfinite(times_s) & (times_s != 0), initial=math.inf))
     if not point_count or point_count != header.point_count:
         raise IngestError(f"it has {point_count} points, and its header states {header.point_count}")
+    if len(last_records) == ZERO_RECORD_COUNT and not any(last_records.tobytes()):
+        raise IngestError(f"it is unfinished: its last {ZERO_RECORD_COUNT} points have only zero bytes")
     return header, spool, float(min_time_s) if math.isfinite(min_time_s) else None
 
 
@@ -186,27 +196,72 @@ def check_size(path: Path, header: LasHeader) -> None:
             )
 
 
-def choose_time(hints: Hints, time_s: float | None) -> datetime:
-    """Many files have the wrong flag for their kind of GPS time, so the value decides."""
+def find_split_obstacle(path: Path, header: LasHeader) -> str | None:
+    """Return what the file has beside its header, records and points, because the parts would lack that."""
+    if header.global_encoding.waveform_data_packets_internal or header.start_of_waveform_data_packet_record:
+        return "its waveform packets"
+    end_offset = header.offset_to_point_data + header.point_count * header.point_format.size
+    if header.number_of_evlrs:
+        end_offset = header.start_of_first_evlr
+    elif header.are_points_compressed:
+        end_offset = find_compressed_end(path)
+    with path.open("rb") as file:
+        for _ in range(header.number_of_evlrs):
+            file.seek(end_offset + 20)
+            end_offset += EXTENDED_RECORD_HEADER_BYTES + int.from_bytes(file.read(8), "little")
+        file.seek(end_offset)
+        # Zero bytes are padding.
+        has_trailer = any(any(chunk) for chunk in iter(lambda: file.read(CHUNK_BYTES), b""))
+    return f"its bytes from offset {end_offset}, which are in no record" if has_trailer else None
+
+
+def find_compressed_end(path: Path) -> int:
+    """Return the offset after the chunk table, which follows the points of a LAZ file."""
+    with path.open("rb") as file:
+        header = LasHeader.read_from(file)
+        layout = lazrs.LazVlr(header.vlrs.get("LasZipVlr")[0].record_data)
+        file.seek(header.offset_to_point_data)
+        table_offset, trailer_bytes = int.from_bytes(file.read(8), "little", signed=True), 0
+        # A writer that cannot seek appends the offset.
+        if table_offset < 0:
+            file.seek(-8, io.SEEK_END)
+            table_offset, trailer_bytes = int.from_bytes(file.read(8), "little"), 8
+        file.seek(header.offset_to_point_data)
+        lazrs.write_chunk_table(table := io.BytesIO(), lazrs.read_chunk_table(file, layout), layout)
+    return table_offset + table.tell() + trailer_bytes
+
+
+def choose_time(hints: Hints, header: LasHeader, time_s: float | None) -> datetime:
+    """Many files lack the flag for standard time, so a value that no count of a week's seconds reaches is one too."""
     if time_s is None:
         return hints.choose_time([], "its points have no GPS time")
-    if 0 < time_s <= WEEK_S:
+    if abs(time_s) <= (MAX_FLAGGED_WEEK_TIME_S if header.global_encoding.gps_time_type else MAX_WEEK_TIME_S):
         return hints.choose_time([], "its GPS times are seconds of a week that it does not name")
-    times = [convert_gps_time(time_s + ADJUSTED_TIME_OFFSET_S)] if abs(time_s) < ADJUSTED_TIME_OFFSET_S else []
-    return hints.choose_time(times, f"its GPS time {time_s:.0f} is not adjusted standard GPS time")
+    if abs(time_s) >= ADJUSTED_TIME_OFFSET_S:
+        return hints.choose_time([], f"its GPS time {time_s:.0f} is not adjusted standard GPS time")
+    time = convert_gps_time(time_s + ADJUSTED_TIME_OFFSET_S)
+    return hints.choose_time([Statement("its GPS time", str(time), time)], "")
 
 
 def read_cloud(hints: Hints) -> Content:
     header, spool, time_s = spool_points(hints.path)
-    captured_at, (file_crs, file_unit_m) = choose_time(hints, time_s), read_las_crs(header)
+    captured_at, (systems, units) = choose_time(hints, header, time_s), read_las_crs(header)
     is_copc = any(record.user_id == "copc" for record in header.vlrs)
     media_type = COPC_MEDIA_TYPE if is_copc else LAZ_MEDIA_TYPE if header.are_points_compressed else LAS_MEDIA_TYPE
-    if (crs := hints.choose_crs(file_crs)) is None:
-        ground, cause = hints.choose_unlocated_ground(), "it cannot be split without a crs"
+    if (crs := hints.choose_crs(systems, (header.mins[0], header.mins[1]))) is None:
+        ground, cause = hints.choose_ground([], ""), "it cannot be split without a crs"
         return Content(CLOUD_KIND, build_indivisible_piece(hints.path, captured_at, media_type, ground, cause))
     part = CloudPart(header, crs, captured_at, spool, 0)
-    whole = replace(part.build_piece(), media_type=media_type, encode=lambda limit: read_file(hints.path, limit))
-    tiles = part.iter_tiles(hints.choose_metres_per_unit(crs, file_unit_m), bool(hints.sidecar.is_elevation))
-    return Content(
-        CLOUD_KIND, whole, {**describe_crs(crs, file_crs)}, None if hints.sidecar.is_elevation is False else tiles
-    )
+    hints.check_position(part.locate)
+
+    def split_whole() -> Iterator[Piece]:
+        if obstacle := find_split_obstacle(hints.path, header):
+            raise IngestError(f"its parts would lack {obstacle}")
+        return part.split()
+
+    whole = Piece(captured_at, media_type, part.locate, lambda limit: read_file(hints.path, limit), split_whole)
+    properties = describe_crs(crs, systems[0].value if systems else None)
+    if hints.sidecar.is_elevation is False:
+        return Content(CLOUD_KIND, whole, properties)
+    tiles = part.iter_tiles(hints.choose_metres_per_unit(crs, systems, units), bool(hints.sidecar.is_elevation))
+    return Content(CLOUD_KIND, whole, properties, tiles)

@@ -7,3 +7,7 @@ class IngestError(Exception):
 
 class PostponedError(Exception):
     """The file is unfinished, or the node has no space for it yet."""
+
+
+class CopyConflictError(IngestError):
+    """Whether the file can be stored depends on a copy of it, so storing another file may resolve this."""

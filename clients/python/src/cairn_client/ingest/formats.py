@@ -2,8 +2,8 @@
 
 import mimetypes
 from collections.abc import Callable
-from pathlib import Path
 
+from .auxiliary import CLOUD_SUFFIXES, RASTER_SUFFIXES
 from .cloud import read_cloud
 from .errors import IngestError
 from .photo import read_photo
@@ -13,28 +13,23 @@ from .recording import read_recording
 from .sidecar import Hints
 
 READERS: dict[str, Callable[[Hints], Content]] = {
-    **dict.fromkeys([".las", ".laz"], read_cloud),
-    **dict.fromkeys([".tif", ".tiff"], read_raster),
+    **dict.fromkeys(CLOUD_SUFFIXES, read_cloud),
+    **dict.fromkeys(RASTER_SUFFIXES, read_raster),
     **dict.fromkeys([".jpg", ".jpeg"], read_photo),
     ".mcap": read_recording,
 }
 
 
-def is_ingestible(path: Path) -> bool:
-    """A file of another format needs a sidecar with its whole name."""
-    return path.suffix.lower() in READERS or path.with_name(f"{path.name}.json").is_file()
-
-
 def read_other_file(hints: Hints) -> Content:
-    if hints.stated.kind is None:
+    if (kind := hints.choose_member("kind")) is None:
         raise hints.build_error(
             f"its suffix is none of {' '.join(READERS)}, so it has no kind", kind="passability_note"
         )
     # The module's own table, unlike the system's, is the same on every machine.
     media_type = mimetypes.MimeTypes().types_map[True].get(hints.path.suffix.lower(), "application/octet-stream")
     captured_at = hints.choose_time([], "it has no capture time")
-    ground = hints.choose_ground(None, "it has no position")
-    return Content(hints.stated.kind, build_indivisible_piece(hints.path, captured_at, media_type, ground))
+    ground = hints.choose_ground([], "it has no position")
+    return Content(kind, build_indivisible_piece(hints.path, captured_at, media_type, ground))
 
 
 def read_content(hints: Hints) -> Content:

@@ -9,33 +9,40 @@ from PIL import Image
 from PIL.TiffImagePlugin import ImageFileDirectory_v2
 from PIL.TiffTags import ASCII, DOUBLE, SHORT
 from pyproj import CRS
-from pyproj.exceptions import CRSError
 from rasterio.io import MemoryFile
 
 from .raster import read_crs
-from .sidecar import METRES_PER_UNIT
+from .sidecar import Statement, build_crs_statements, parse_crs_statements
+from .units import METRES_PER_UNIT
 
 # The ids of the records, which are also the numbers of the TIFF tags.
 WKT_ID, KEYS_ID, DOUBLES_ID, TEXT_ID = 2112, 34735, 34736, 34737
 VERTICAL_UNITS_KEY = 4099
-UNITS_BY_CODE = {9001: "m", 9002: "ft", 9003: "us-ft"}
+UNITS_BY_CODE = {9001: "m", 9002: "ft", 9003: "us-ft", 1033: "cm", 1025: "mm"}
 
 
-def read_las_crs(header: LasHeader) -> tuple[CRS | None, float | None]:
-    """Return the system, and the metres per unit of height if a GeoTIFF key states them."""
+def read_las_crs(header: LasHeader) -> tuple[list[Statement[CRS]], list[Statement[float]]]:
+    """Return what the file states of its system, and of the metres per unit of height apart from that."""
     records = {
         record.record_id: bytes(record.record_data_bytes())
         for record in [*header.vlrs, *(header.evlrs or [])]
         if record.user_id == "LASF_Projection"
     }
-    if header.global_encoding.wkt or KEYS_ID not in records:
-        try:
-            return CRS.from_wkt(records.get(WKT_ID, b"").rstrip(b"\0").decode(errors="replace")), None
-        except CRSError:
-            pass
+    text = records.get(WKT_ID, b"").partition(b"\0")[0].decode(errors="replace")
     keys = [key for key in unpack_records("<4H", records.get(KEYS_ID, b""))[1:] if key[0]]
-    unit = next((UNITS_BY_CODE.get(value) for key, _, _, value in keys if key == VERTICAL_UNITS_KEY), None)
-    return parse_geotiff_keys(keys, records) if keys else None, METRES_PER_UNIT.get(unit or "")
+    units = [
+        Statement("its VerticalUnitsGeoKey", f"the unit {value}", METRES_PER_UNIT.get(UNITS_BY_CODE.get(value, "")))
+        for key, _, _, value in keys
+        if key == VERTICAL_UNITS_KEY and value
+    ]
+    key_crs = parse_geotiff_keys(keys, records) if keys else None
+    # The code of a vertical system names a datum, and this key replaces its unit.
+    key_systems = build_crs_statements("its GeoTIFF keys", key_crs.to_2d() if key_crs and units else key_crs)
+    wkt_systems = parse_crs_statements("its WKT record", text)
+    # The header's flag says which record is in force.
+    if header.global_encoding.wkt and wkt_systems:
+        return wkt_systems, units
+    return [*key_systems, *(it for it in wkt_systems if it.value or not key_systems)], units
 
 
 def unpack_records(layout: str, data: bytes) -> list[tuple[int, ...]]:

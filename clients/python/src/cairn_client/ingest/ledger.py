@@ -1,144 +1,269 @@
 """Remembers what has been put, because a robot evicts saved observations and would take them again as new.
 
-Every put is deterministic, so a lost ledger, or a crash between a put and its entry, repeats a put and duplicates
-nothing. The ledger is only trusted while the node accepts its listing cursor: that ends with another fleet, a new disk
-or a rollback, after which the node may lack what it had not yet uploaded.
+The ledger follows the node's listing, and each header says which file it is of. So a lost ledger, or a crash between a
+put and its entry, loses only what the node has evicted. An entry is confirmed while the node accepts the listing's
+cursor. That ends with another fleet, a new disk, a rollback or an index rebuild, after which the node may lack what it
+had not yet uploaded. Such entries are kept unconfirmed: the stations may have them, so a correction must name them.
 """
 
+import json
+import os
 import sqlite3
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Iterable, Sequence
 from http import HTTPStatus
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from blake3 import blake3
 
 from ..client import Client
-from ..errors import ApiError
-from .files import Version
-from .kinds import PROPERTIES_KIND
+from ..errors import ApiError, NotFoundError
+from ..models import Header, Page
+from .entries import LEGACY_PREFIX, Entry, parse_entry
+from .files import CARD_FILE_SYSTEMS, Version, read_file_system_type
+from .identity import TAG_DIGIT_COUNT, FileIdentity, compute_file_hash, compute_tag
+from .kinds import DEFAULT_KINDS, PROPERTIES_KIND
 
+# The tables `cursors`, `completions` and `pieces` of 0.5.0 are read once, and left as they are.
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS hashes (path BLOB PRIMARY KEY, version TEXT, content_hash TEXT);
-CREATE TABLE IF NOT EXISTS cursors (cursor TEXT);
-CREATE TABLE IF NOT EXISTS completions (
-    content_hash TEXT, settings_hash TEXT, kind TEXT, PRIMARY KEY (content_hash, settings_hash, kind));
-CREATE TABLE IF NOT EXISTS pieces (
-    content_hash TEXT, settings_hash TEXT, path BLOB, kind TEXT, key TEXT, id TEXT, lat REAL, lon REAL,
-    PRIMARY KEY (content_hash, settings_hash, kind, key));
-CREATE INDEX IF NOT EXISTS pieces_by_id ON pieces (id);
+CREATE TABLE IF NOT EXISTS listing (cursor TEXT, legacy_cursor TEXT, loss_count INTEGER, correction_count INTEGER);
+CREATE TABLE IF NOT EXISTS entries (
+    id TEXT PRIMARY KEY, kind TEXT, key TEXT, lat REAL, lon REAL, file_name TEXT, content_tag TEXT, path_tag TEXT,
+    file_time_ms INTEGER, recipe TEXT, supersedes TEXT, payload_tag TEXT, radius_m REAL, is_confirmed INTEGER);
+CREATE INDEX IF NOT EXISTS entries_by_content ON entries (content_tag, file_time_ms, file_name);
+CREATE INDEX IF NOT EXISTS legacy_entries_by_payload ON entries (payload_tag) WHERE content_tag = '';
+CREATE TABLE IF NOT EXISTS corrections (
+    superseded_id TEXT, id TEXT, is_confirmed INTEGER, PRIMARY KEY (superseded_id, id)) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS owners (id TEXT, path_tag TEXT, PRIMARY KEY (id, path_tag)) WITHOUT ROWID;
+CREATE INDEX IF NOT EXISTS owners_by_path ON owners (path_tag);
+CREATE TABLE IF NOT EXISTS paths (path_tag TEXT PRIMARY KEY, path BLOB);
+CREATE TABLE IF NOT EXISTS results (
+    content_tag TEXT, settings_hash TEXT, result TEXT, PRIMARY KEY (content_tag, settings_hash));
 """
+SELECT_ENTRIES = "SELECT *, EXISTS (SELECT 1 FROM corrections WHERE superseded_id = entries.id) FROM entries"
 LOCK_TIMEOUT_S = 60
-HASH_CHUNK_BYTES = 1 << 20
+# Raise this when a file would give other observations than before. Each file is then read again, and those that differ
+# are superseded.
+DERIVATION_VERSION = 2
 
 
-@dataclass(frozen=True)
-class FileKey:
-    """Files with equal hashes are repeats, whatever their names are."""
+class Result(NamedTuple):
+    """The observations that a content has under some settings. It only saves reading the file again."""
 
-    content_hash: str
-    settings_hash: str
-    path: bytes
+    ids: list[str]
+    file_time_ms: int
+    gaps: dict[str, Any]
+    has_sidecar_members: bool
+    derivation_version: int
 
 
-class StoredPiece(NamedTuple):
-    kind: str
-    key: str
-    id: str
-    lat: float
-    lon: float
+class Revision(NamedTuple):
+    """It is in the database, so that it rises for every process that shares the ledger."""
+
+    loss_count: int
+    """Rises whenever an entry loses its confirmation."""
+    correction_count: int
 
 
 class Ledger:
     def __init__(self, directory: Path, node_name: str, client: Client) -> None:
         directory.mkdir(parents=True, exist_ok=True)
         path = directory / f"{blake3(node_name.encode()).hexdigest(8)}.sqlite3"
-        self._client, self._database = client, sqlite3.connect(path, LOCK_TIMEOUT_S)
+        self._client, self._node_name, self._database = client, node_name, sqlite3.connect(path, LOCK_TIMEOUT_S)
+        self._execute, self._lost_ids = self._database.execute, set[str]()
         self._database.executescript(f"PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; {SCHEMA}")
-        self._lost_ids: set[str] = set()
-        self.revision = 0
-        """Rises whenever entries are dropped."""
+        with self._database:
+            is_new = self._execute(
+                "INSERT INTO listing SELECT NULL, NULL, 0, 0 WHERE (SELECT count(*) FROM listing) = 0"
+            )
+            if is_new.rowcount and self._execute("SELECT 1 FROM sqlite_master WHERE name = 'pieces'").fetchone():
+                self._import_legacy_tables()
+
+    def _import_legacy_tables(self) -> None:
+        self._execute("UPDATE listing SET legacy_cursor = (SELECT max(cursor) FROM cursors)")
+        for content_hash, settings_hash, path, kind, key, id_, lat, lon in self._execute("SELECT * FROM pieces"):
+            if kind == PROPERTIES_KIND and key:
+                self._execute("REPLACE INTO corrections VALUES (?, ?, 1)", (key, id_))
+                continue
+            file_name, content_tag = path.rpartition(b"/")[2].decode(errors="replace"), content_hash[:TAG_DIGIT_COUNT]
+            entry = Entry(id_, kind, key, lat, lon, file_name, content_tag, recipe=LEGACY_PREFIX + settings_hash)
+            self._insert_entry(entry)
+            self._execute("REPLACE INTO paths VALUES (?, ?)", (compute_tag(path), path))
+            self._execute("REPLACE INTO owners VALUES (?, ?)", (id_, compute_tag(path)))
 
     def compute_content_hash(self, path: Path, version: Version) -> str:
         key = bytes(path.resolve()), str(version[0])
-        query = "SELECT content_hash FROM hashes WHERE (path, version) = (?, ?)"
-        if row := self._database.execute(query, key).fetchone():
+        row = self._execute("SELECT content_hash FROM hashes WHERE (path, version) = (?, ?)", key).fetchone()
+        if row and read_file_system_type(path) not in CARD_FILE_SYSTEMS:
             return str(row[0])
-        hasher = blake3()
-        with path.open("rb") as file:
-            while chunk := file.read(HASH_CHUNK_BYTES):
-                hasher.update(chunk)
+        content_hash = compute_file_hash(path)
         with self._database:
-            self._database.execute("REPLACE INTO hashes VALUES (?, ?, ?)", (*key, hasher.hexdigest()))
-        return hasher.hexdigest()
+            self._execute("REPLACE INTO hashes VALUES (?, ?, ?)", (*key, content_hash))
+        return content_hash
 
-    def _fetch_cursor(self, cursor: str | None) -> str:
-        *_, page = self._client.iter_pages(kind=PROPERTIES_KIND, cursor=cursor, partial=True)
-        return page.resume_cursor
+    def read_revision(self) -> Revision:
+        return Revision(*self._execute("SELECT loss_count, correction_count FROM listing").fetchone())
 
-    def _advance_cursor(self) -> None:
-        """Must run in a transaction."""
-        (cursor,) = self._database.execute("SELECT max(cursor) FROM cursors").fetchone()
+    def read_superseded_ids(self) -> set[str]:
+        return {id_ for (id_,) in self._execute("SELECT superseded_id FROM corrections")}
+
+    def _fetch_page(self, cursor: str | None) -> Page | None:
+        """Return None if the node refuses `cursor`."""
         try:
-            new_cursor = self._fetch_cursor(cursor)
+            return next(self._client.iter_pages(source=self._node_name, cursor=cursor, partial=True))
         except ApiError as error:
-            if error.status not in (HTTPStatus.GONE, HTTPStatus.BAD_REQUEST):
+            if cursor is None or error.status not in (HTTPStatus.GONE, HTTPStatus.BAD_REQUEST):
                 raise
-            new_cursor = self._fetch_cursor(None)
-            self._database.execute("DELETE FROM completions")
-            self._database.execute("DELETE FROM pieces")
-            self.revision += 1
-        if new_cursor != cursor:
-            self._database.execute("DELETE FROM cursors")
-            self._database.execute("INSERT INTO cursors VALUES (?)", (new_cursor,))
+            return None
+
+    def follow_listing(self, entry: Entry | None = None) -> None:
+        """Read what the node has stored since the last call. `entry` has just been put.
+
+        No transaction spans a request, so that a stalled process blocks no other.
+        """
+        while True:
+            cursors = self._execute("SELECT cursor, legacy_cursor FROM listing").fetchone()
+            is_legacy_cursor_void = cursors[1] is not None and self._fetch_page(cursors[1]) is None
+            page = None if is_legacy_cursor_void else self._fetch_page(cursors[0])
+            evicted_corrections = self._list_evicted_corrections(page) if page else []
+            if page and not entry and not page.features and (page.resume_cursor, None) == cursors:
+                return
+            with self._database:
+                update = "UPDATE listing SET cursor = ?, legacy_cursor = NULL WHERE cursor IS ? AND legacy_cursor IS ?"
+                if not self._execute(update, (page and page.resume_cursor, *cursors)).rowcount:
+                    continue
+                if entry:
+                    self._add_entry(entry)
+                if page is None:
+                    self._drop_confirmations("1")
+                else:
+                    self._database.executemany(
+                        "INSERT OR IGNORE INTO corrections VALUES (?, ?, 0)", evicted_corrections
+                    )
+                    for header in page.observations:
+                        self._add_header(header)
+            if page and page.next_cursor is None:
+                return
+            entry = None
+
+    def _list_evicted_corrections(self, page: Page) -> list[tuple[str, str]]:
+        """Return pairs of a superseded id and its correction. A correction that is on board shows whose it is."""
+        pairs, listed_ids = [], {header.id for header in page.observations}
+        for superseded_id, ids in page.superseded_by.items():
+            for correction_id in set(ids) - listed_ids:
+                try:
+                    self._client.get_observation(correction_id)
+                except NotFoundError:
+                    pairs.append((superseded_id, correction_id))
+        return pairs
+
+    def _insert_entry(self, entry: Entry) -> None:
+        row = entry[:-1]
+        is_new = self._execute(f"INSERT OR IGNORE INTO entries VALUES ({', '.join('?' * len(row))})", row).rowcount
+        if is_new and entry.path_tag:
+            self._execute("REPLACE INTO owners VALUES (?, ?)", (entry.id, entry.path_tag))
+
+    def _add_entry(self, entry: Entry) -> None:
+        self._insert_entry(entry)
+        update = "UPDATE entries SET is_confirmed = 1, file_time_ms = ?, supersedes = ? WHERE id = ?"
+        self._execute(update, (entry.file_time_ms, entry.supersedes, entry.id))
+        self._add_corrections(entry.id, filter(None, entry.supersedes.split(",")))
+
+    def _add_header(self, header: Header) -> None:
+        """A correction that the user has put is not recorded, so that ingest does not undo it."""
+        if entry := parse_entry(header):
+            self._add_entry(entry)
+            return
+        self._execute("UPDATE entries SET is_confirmed = 1 WHERE id = ?", (header.id,))
+        if header.kind == PROPERTIES_KIND:
+            self._add_corrections(header.id, header.supersedes)
+
+    def _add_corrections(self, correction_id: str, superseded_ids: Iterable[str]) -> None:
+        for superseded_id in superseded_ids:
+            self._execute("REPLACE INTO corrections VALUES (?, ?, 1)", (superseded_id, correction_id))
+            self._execute("UPDATE listing SET correction_count = correction_count + 1")
+
+    def _drop_confirmations(self, condition: str, *parameters: str) -> None:
+        for table in ("entries", "corrections"):
+            if self._execute(f"UPDATE {table} SET is_confirmed = 0 WHERE {condition}", parameters).rowcount:
+                self._execute("UPDATE listing SET loss_count = loss_count + 1")
 
     def drop_lost_entries(self, lost_ids: Sequence[str]) -> None:
-        """Forget what the node has lost: everything with its disk, or `lost_ids` to damage."""
+        """Drop the confirmation of what the node has lost: everything with its disk, or `lost_ids` to damage."""
+        self.follow_listing()
         with self._database:
-            self._advance_cursor()
-            self.revision += sum(map(self._drop_piece, set(lost_ids) - self._lost_ids))
+            for lost_id in set(lost_ids) - self._lost_ids:
+                self._drop_confirmations("id = ?", lost_id)
         self._lost_ids = set(lost_ids)
 
-    def has_completed(self, file: FileKey, kind: str) -> bool:
-        """Return whether all of the file's pieces of `kind` are stored. An empty `kind` stands for its default."""
-        query = "SELECT 1 FROM completions WHERE (content_hash, settings_hash, kind) = (?, ?, ?)"
-        return self._database.execute(query, (file.content_hash, file.settings_hash, kind)).fetchone() is not None
+    def _select_entries(self, condition: str, *parameters: object) -> list[Entry]:
+        return [Entry(*row) for row in self._execute(f"{SELECT_ENTRIES} WHERE {condition} ORDER BY rowid", parameters)]
 
-    def has_content(self, file: FileKey) -> bool:
-        """Return whether the file is stored whole, with whatever sidecar."""
-        query = "SELECT 1 FROM completions WHERE content_hash = ? AND kind = ''"
-        return self._database.execute(query, (file.content_hash,)).fetchone() is not None
+    def read_entries(self, ids: Iterable[str]) -> list[Entry]:
+        return [entry for id_ in ids for entry in self._select_entries("id = ?", id_)]
 
-    def read_pieces(self, file: FileKey, kind: str) -> dict[str, str]:
-        """Return the ids of the stored pieces, by key."""
-        query = "SELECT key, id FROM pieces WHERE (content_hash, settings_hash, kind) = (?, ?, ?)"
-        return dict(self._database.execute(query, (file.content_hash, file.settings_hash, kind)))
+    def list_entries(self, content_tag: str) -> list[Entry]:
+        return self._select_entries("content_tag = ?", content_tag)
 
-    def list_outdated_pieces(self, file: FileKey) -> list[StoredPiece]:
-        """Return the pieces that the same content, at the same path, had under an earlier sidecar."""
-        query = "SELECT kind, key, id, lat, lon FROM pieces WHERE (content_hash, path) = (?, ?) AND settings_hash != ?"
-        rows = self._database.execute(f"{query} ORDER BY id", (file.content_hash, file.path, file.settings_hash))
-        return [StoredPiece(*row) for row in rows]
+    def list_correctable_entries(self, file: FileIdentity, file_time_ms: int | None) -> list[Entry]:
+        """Return those that may be current, of the file's content, or of its path and capture time."""
+        is_open = "NOT EXISTS (SELECT 1 FROM corrections WHERE superseded_id = entries.id AND is_confirmed)"
+        entries = self._select_entries(f"content_tag = ? AND {is_open}", file.content_tag)
+        condition = "id IN (SELECT id FROM owners WHERE path_tag = ?) AND +file_time_ms = ? AND +content_tag != ?"
+        entries += self._select_entries(f"{condition} AND {is_open}", file.path_tag, file_time_ms, file.content_tag)
+        return [entry for entry in entries if entry.kind in DEFAULT_KINDS]
 
-    def add_piece(self, file: FileKey, piece: StoredPiece, superseded_ids: Sequence[str]) -> None:
+    def list_legacy_sources(self, content_tag: str) -> list[Entry]:
+        """Return the whole files with that content which 0.5.0 has put, and no ledger has recorded."""
+        return self._select_entries("content_tag = '' AND payload_tag = ?", content_tag)
+
+    def list_legacy_entries(self, file_name: str, file_time_ms: int | None) -> list[Entry]:
+        return self._select_entries("content_tag = '' AND file_time_ms = ? AND file_name = ?", file_time_ms, file_name)
+
+    def replace_entries(self, entries: Iterable[Entry]) -> None:
+        """Set the content and the recipe of entries of 0.5.0."""
+        rows = [(it.content_tag, it.recipe, it.file_time_ms, it.id) for it in entries]
         with self._database:
-            self._advance_cursor()
-            for superseded_id in superseded_ids:
-                self._drop_piece(superseded_id)
-            row = file.content_hash, file.settings_hash, file.path, *piece
-            self._database.execute("REPLACE INTO pieces VALUES (?, ?, ?, ?, ?, ?, ?, ?)", row)
+            update = "UPDATE entries SET content_tag = ?, recipe = ?, file_time_ms = ? WHERE id = ?"
+            self._database.executemany(update, rows)
 
-    def add_completion(self, file: FileKey, kind: str, revision: int) -> None:
-        """Has no effect if entries were dropped after `revision`."""
+    def add_paths(self, paths: Iterable[Path]) -> None:
+        """A header has only the hash of its file's path."""
         with self._database:
-            if revision == self.revision:
-                row = file.content_hash, file.settings_hash, kind
-                self._database.execute("REPLACE INTO completions VALUES (?, ?, ?)", row)
+            rows = [(compute_tag(bytes(path)), bytes(path)) for path in paths]
+            self._database.executemany("INSERT OR IGNORE INTO paths VALUES (?, ?)", rows)
 
-    def _drop_piece(self, observation_id: str) -> int:
-        files = "SELECT content_hash, settings_hash FROM pieces WHERE id = ?"
-        self._database.execute(
-            f"DELETE FROM completions WHERE (content_hash, settings_hash) IN ({files})", (observation_id,)
-        )
-        return self._database.execute("DELETE FROM pieces WHERE id = ?", (observation_id,)).rowcount
+    def list_owners(self, observation_id: str) -> list[Path]:
+        """Return the known paths that have been stored as that observation."""
+        rows = self._execute("SELECT path FROM owners JOIN paths USING (path_tag) WHERE id = ?", (observation_id,))
+        return [Path(os.fsdecode(path)) for (path,) in rows]
+
+    def add_owner(self, file: FileIdentity, ids: Iterable[str]) -> None:
+        with self._database:
+            self._database.executemany(
+                "INSERT OR IGNORE INTO owners VALUES (?, ?)", [(it, file.path_tag) for it in ids]
+            )
+
+    def remove_owner(self, file: FileIdentity, observation_id: str) -> None:
+        with self._database:
+            self._execute("DELETE FROM owners WHERE (id, path_tag) = (?, ?)", (observation_id, file.path_tag))
+
+    def read_results(self, content_tag: str) -> dict[str, Result]:
+        """Return, by the hash of their settings, the results of which no observation is superseded."""
+        rows = self._execute("SELECT settings_hash, result FROM results WHERE content_tag = ?", (content_tag,))
+        results = {settings_hash: Result(*json.loads(text)) for settings_hash, text in rows}
+        return {
+            settings_hash: result
+            for settings_hash, result in results.items()
+            if not any(entry.is_superseded for entry in self.read_entries(result.ids))
+        }
+
+    def is_complete(self, result: Result) -> bool:
+        """Return whether reading the file again would add nothing."""
+        entries = self.read_entries(result.ids)
+        return result.derivation_version == DERIVATION_VERSION and all(entry.is_confirmed for entry in entries)
+
+    def add_result(self, content_tag: str, settings_hash: str, result: Result) -> None:
+        with self._database:
+            self._execute("REPLACE INTO results VALUES (?, ?, ?)", (content_tag, settings_hash, json.dumps(result)))

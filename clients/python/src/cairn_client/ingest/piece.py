@@ -37,6 +37,8 @@ class Content:
     """What a reader needs and the file lacks."""
     tiles: Iterable[DerivedTile] | None = None
     """None unless the file has elevation."""
+    split_settings: str = ""
+    """What the parts have from auxiliary files, and the whole file lacks."""
 
 
 def read_file(path: Path, max_bytes: int) -> bytes | None:

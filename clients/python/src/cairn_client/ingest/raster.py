@@ -1,19 +1,17 @@
 """GeoTIFF files: elevation, from which tiles are derived, and images. They are split into windows."""
 
-import contextlib
 import itertools
 import math
-import re
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from datetime import datetime
 from functools import cached_property
+from pathlib import Path
 
 import numpy as np
 import rasterio
-from affine import Affine
+from affine import Affine, loadsw
 from numpy.typing import NDArray
-from pydantic import TypeAdapter
 from pyproj import CRS
 from rasterio.enums import ColorInterp, MaskFlags
 from rasterio.io import DatasetReader, MemoryFile
@@ -21,84 +19,51 @@ from rasterio.windows import Window
 
 from ..terrain.datum import fit_local_frame
 from ..terrain.derive import iter_raster_tiles
-from ..terrain.resample import MAX_HEIGHT_M, MIN_HEIGHT_M
 from ..terrain.tile import TILE_MEDIA_TYPE, measure_cell_m
+from .auxiliary import find_auxiliary_paths
 from .errors import IngestError
 from .ground import MASK_SIDE_COUNT, Ground, enclose_mask
 from .kinds import ELEVATION_KIND, ORTHOPHOTO_KIND
 from .piece import Content, Piece, build_indivisible_piece, read_file
-from .sidecar import METRES_PER_UNIT, Hints, describe_crs
-from .times import UTC
+from .raster_values import has_elevation, list_units
+from .sidecar import Hints, Statement, build_crs_statements, describe_crs, read_small_file
+from .times import UTC, is_blank_time, parse_tiff_time
 
 # Bounds the memory for one window, and so the size of a part.
 MAX_WINDOW_BYTES = 64 << 20
 MIN_SIDE_CELL_COUNT = 16
 # A wider raster would be thousands of observations.
 MAX_WIDTH_M = 500_000
-UNIT_PATTERNS = {
-    "m": "m|met(er|re)s?",
-    "ft": "ft|f(oo|ee)t|international foot",
-    "us-ft": "us.*(ft|f(oo|ee)t)|f(oo)?t.?us",
-}
-OTHER_QUANTITY_PATTERN = r"slope|aspect|shade|intensity|ndvi|index|temperature|thermal|reflectance|cost|count|density"
-ELEVATION_WORD_PATTERN = "elevation|altitude|dem|dtm|dsm"
-ELEVATION_PATTERN = rf"((ground|terrain|surface)[ _])?({ELEVATION_WORD_PATTERN})([ _]*[(\[]?m(et(er|re)s?)?[)\]]?)?"
-SAMPLE_SIDE_COUNT = 256
-ELEVATION_TYPES = ("int16", "uint16", "int32", "uint32", "float32", "float64")
 
 
-def parse_height_unit(text: str) -> float | None:
-    units = (unit for unit, pattern in UNIT_PATTERNS.items() if re.fullmatch(pattern, text.strip(), re.IGNORECASE))
-    return METRES_PER_UNIT.get(next(units, ""))
+def list_times(dataset: DatasetReader, hints: Hints) -> list[Statement[datetime]]:
+    """TIFFTAG_DATETIME is when the file was written, so it does not contradict a time of acquisition."""
+    statements: list[Statement[datetime]] = []
+    for name, namespace, zone in [("ACQUISITIONDATETIME", "IMAGERY", UTC), ("TIFFTAG_DATETIME", None, None)]:
+        if is_blank_time(text := dataset.tags(ns=namespace).get(name, "")):
+            continue
+        try:
+            time = parse_tiff_time(text)
+        except ValueError:
+            return [Statement(f"its {name}", repr(text), None)]
+        statements.append(Statement(f"its {name}", text, time.replace(tzinfo=time.tzinfo or zone)))
+        if hints.is_plausible(time):
+            break
+    return statements
 
 
-def has_elevation(dataset: DatasetReader, hints: Hints) -> bool:
-    """One band of numbers is elevation only if its description, the sidecar or the option says so.
-
-    A unit of length proves nothing: depths have one, and GDAL gives any band that of a vertical coordinate system.
-    The option applies to a whole directory, so it cannot make an image, an index or a mask elevation.
-    """
-    if hints.sidecar.is_elevation is not None:
-        return hints.sidecar.is_elevation
-    colors, unit, dtype = (
-        [it for it in dataset.colorinterp if it != ColorInterp.alpha],
-        dataset.units[0],
-        dataset.dtypes[0],
-    )
-    description = (dataset.descriptions[0] or "").strip()
-    is_other = re.search(OTHER_QUANTITY_PATTERN, description, re.IGNORECASE)
-    if len(colors) != 1 or colors[0] == ColorInterp.palette or dtype not in ELEVATION_TYPES or is_other:
-        return False
-    if hints.options.is_elevation is False or (unit and parse_height_unit(unit) is None):
-        return False
-    if re.fullmatch(ELEVATION_PATTERN, description, re.IGNORECASE):
-        return True
-    remedy = f'Write {{"is_elevation": true}}, or false, to {hints.path}.json'
-    if hints.options.is_elevation is None:
-        raise IngestError(
-            f"its one band of {dtype} may be elevation or an image of another quantity. {remedy}, or pass "
-            "--is-elevation true or false if that holds for every such file"
-        )
-    # The last such word counts, so that "north_slope_dem" is elevation and "dem_slope" is not.
-    words = re.findall(f"{OTHER_QUANTITY_PATTERN}|{ELEVATION_WORD_PATTERN}", hints.path.stem.lower())
-    if words and re.fullmatch(OTHER_QUANTITY_PATTERN, words[-1]):
-        raise IngestError(f"its name has {words[-1]!r}, like that of another quantity. {remedy}")
-    sample_shape = tuple(min(count, SAMPLE_SIDE_COUNT) for count in dataset.shape)
-    values = dataset.read(1, out_shape=sample_shape, masked=True).compressed() * dataset.scales[0] + dataset.offsets[0]
-    values = values[(values >= MIN_HEIGHT_M) & (values <= MAX_HEIGHT_M)]
-    if values.size and (np.abs(values) <= 1).all():
-        raise IngestError(f"its values are from -1 to 1, like those of an index or a mask. {remedy}")
-    return True
+def build_grid_statements(source: str, transform: Affine) -> list[Statement[Affine]]:
+    if transform.is_identity:
+        return []
+    return [Statement(source, f"the grid {transform[:6]}", None if transform.is_degenerate else transform)]
 
 
-def list_times(dataset: DatasetReader) -> list[datetime]:
-    times = []
-    with contextlib.suppress(KeyError, ValueError):
-        time = TypeAdapter(datetime).validate_python(dataset.tags(ns="IMAGERY")["ACQUISITIONDATETIME"])
-        times.append(time if time.tzinfo else time.replace(tzinfo=UTC))
-    with contextlib.suppress(KeyError, ValueError):
-        times.append(datetime.strptime(dataset.tags()["TIFFTAG_DATETIME"], "%Y:%m:%d %H:%M:%S"))  # noqa: DTZ007
-    return times
+def read_world_file(path: Path) -> list[Statement[Affine]]:
+    text = read_small_file(path).decode("utf-8-sig", "replace")
+    try:
+        return build_grid_statements(path.name, loadsw(" ".join(text.replace(",", ".").split()[:6])))
+    except ValueError:
+        return [Statement(path.name, repr(text), None)]
 
 
 @dataclass(frozen=True)
@@ -181,22 +146,37 @@ def read_crs(dataset: DatasetReader) -> CRS | None:
     return CRS(dataset.crs.to_wkt(version="WKT2_2019")) if dataset.crs else None
 
 
+def describe_bands(dataset: DatasetReader) -> str:
+    return repr((dataset.nodatavals, dataset.scales, dataset.offsets, dataset.units, dataset.descriptions))
+
+
 def read_raster(hints: Hints) -> Content:
     # GDAL's other formats can name further files and URLs.
     with rasterio.Env(GTIFF_REPORT_COMPD_CS=True):
         dataset = rasterio.open(hints.path.resolve(), driver="GTiff")
-        file_crs = read_crs(dataset)
-        # A reader of the payload has no world file or .aux.xml.
-        with rasterio.open(hints.path.resolve(), driver="GTiff", GEOREF_SOURCES="INTERNAL") as payload:
-            payload_crs, payload_transform = read_crs(payload), payload.transform
-    captured_at = hints.choose_time(list_times(dataset), "it has no capture time")
+        systems = build_crs_statements("its .aux.xml file", read_crs(dataset))
+    # A reader of the payload has no world file or .aux.xml.
+    with (
+        rasterio.Env(GTIFF_REPORT_COMPD_CS=True, GDAL_DISABLE_READDIR_ON_OPEN="EMPTY_DIR", GDAL_PAM_ENABLED=False),
+        rasterio.open(hints.path.resolve(), driver="GTiff", GEOREF_SOURCES="INTERNAL") as payload,
+    ):
+        payload_crs, payload_transform, page_count = read_crs(payload), payload.transform, len(payload.subdatasets)
+        systems = [*build_crs_statements("it", payload_crs), *systems]
+        payload_bands = describe_bands(payload)
+        units = [*list_units("it", payload), *list_units("its .aux.xml file", dataset)]
+    captured_at = hints.choose_time(list_times(dataset, hints), "it has no capture time")
     is_elevation = has_elevation(dataset, hints)
-    kind, crs = ELEVATION_KIND if is_elevation else ORTHOPHOTO_KIND, hints.choose_crs(file_crs)
-    if dataset.transform.is_identity or dataset.transform.is_degenerate:
-        ground = hints.choose_ground(None, "its cells have no positions")
+    kind = ELEVATION_KIND if is_elevation else ORTHOPHOTO_KIND
+    grids = build_grid_statements("it", payload_transform)
+    grids += [it for path in find_auxiliary_paths(hints.path).world_files for it in read_world_file(path)]
+    grids += build_grid_statements("an auxiliary file", dataset.transform)
+    if (transform := hints.choose_transform(grids, (dataset.width, dataset.height))) is None:
+        ground = hints.choose_ground([], "its cells have no positions")
         return Content(kind, build_indivisible_piece(hints.path, captured_at, "image/tiff", ground, "it has no grid"))
-    if crs is None:
-        ground, cause = hints.choose_unlocated_ground(), "it has no crs"
+    if dataset.transform.is_identity:
+        raise IngestError(f"{grids[0]}, but GDAL cannot read that file. Save it as ASCII, with one number a line")
+    if (crs := hints.choose_crs(systems, (transform.c, transform.f))) is None:
+        ground, cause = hints.choose_ground([], ""), "it has no crs"
         return Content(kind, build_indivisible_piece(hints.path, captured_at, "image/tiff", ground, cause))
 
     _, to_metres = fit_local_frame(dataset.transform, crs.to_2d().to_wkt(), dataset.width / 2, dataset.height / 2)
@@ -205,11 +185,20 @@ def read_raster(hints: Hints) -> Content:
     window = RasterWindow(dataset, crs, captured_at, Window(0, 0, dataset.width, dataset.height))
     if not window.has_data():
         raise IngestError("none of its cells has data")
-    whole = replace(window.build_piece(), encode=lambda max_bytes: read_file(hints.path, max_bytes))
+    hints.check_position(window.locate)
+
+    def split_whole() -> Iterator[Piece]:
+        if page_count > 1:
+            raise IngestError(f"its parts would have only the first of its {page_count} pages")
+        return window.split()
+
+    whole = replace(window.build_piece(), encode=lambda max_bytes: read_file(hints.path, max_bytes), split=split_whole)
     properties: dict[str, object] = {**describe_crs(crs, payload_crs)}
     if payload_transform != dataset.transform:
         properties["transform"] = list(dataset.transform[:6])
+    bands = describe_bands(dataset)
+    split_settings = "" if bands == payload_bands else bands
     if not is_elevation:
-        return Content(kind, whole, properties)
-    metres_per_unit = hints.choose_metres_per_unit(crs, parse_height_unit(dataset.units[0] or ""))
-    return Content(kind, whole, properties, iter_raster_tiles(dataset, metres_per_unit, crs))
+        return Content(kind, whole, properties, None, split_settings)
+    metres_per_unit = hints.choose_metres_per_unit(crs, systems, units)
+    return Content(kind, whole, properties, iter_raster_tiles(dataset, metres_per_unit, crs), split_settings)

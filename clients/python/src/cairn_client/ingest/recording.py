@@ -19,7 +19,7 @@ from .errors import IngestError
 from .ground import Ground, enclose_track
 from .kinds import RECORDING_KIND
 from .piece import Content, Piece, read_file
-from .sidecar import Hints
+from .sidecar import Hints, Statement
 from .times import MAX_CLOCK_LEAD, MIN_FILE_TIME, UNIX_EPOCH
 
 MEDIA_TYPE = "application/x-mcap"
@@ -51,6 +51,8 @@ class Recording:
     """The earliest log time of a set clock."""
     track: NDArray[np.float64] = field(default_factory=lambda: np.empty((0, 3)))
     """For each fix, the index of its record, its longitude and its latitude."""
+    undecoded_topic: str | None = None
+    """A topic with a fix that cannot be decoded."""
 
     def iter_records(self) -> Iterator[Record]:
         with self.hints.path.open("rb") as file:
@@ -72,8 +74,13 @@ class Recording:
             for index, record in enumerate(self.iter_records()):
                 if isinstance(record, Message):
                     channel = self.channels[record.channel_id]
-                    if position := decode_position(record, channel, self.schemas.get(channel.schema_id), decoders):
-                        fixes.setdefault(channel.topic, []).append((index, *position))
+                    schema = None if self.hints.sidecar.has_ground else self.schemas.get(channel.schema_id)
+                    try:
+                        if position := decode_position(record, channel, schema, decoders):
+                            fixes.setdefault(channel.topic, []).append((index, *position))
+                    # The decoders raise errors of any type.
+                    except Exception:
+                        self.undecoded_topic = channel.topic
                     yield record
 
         self.first_time = self.find_first_time(iter_messages())
@@ -86,9 +93,9 @@ class Recording:
         return None if time_ns is None else UNIX_EPOCH + timedelta(microseconds=time_ns // 1000)
 
     def choose_track(self, tracks: dict[str, NDArray[np.float64]]) -> NDArray[np.float64]:
-        if self.hints.sidecar.footprint or self.hints.sidecar.lat is not None or not tracks:
+        if not tracks:
             return self.track
-        if (topic := self.hints.stated.position_topic) is not None:
+        if (topic := self.hints.choose_member("position_topic")) is not None:
             if topic not in tracks:
                 raise IngestError(f"position_topic {topic!r} has no fix; {', '.join(tracks)} have")
             return tracks[topic]
@@ -103,13 +110,16 @@ class Recording:
     def locate_records(self, start_index: int, end_index: float) -> Ground | None:
         """Records among which there is no fix have the position of the last one before them, or of the first."""
         if not len(self.track):
-            return self.hints.choose_ground(None, f"it has no valid fix of {', '.join(FIX_SCHEMAS)} in CDR or JSON")
+            problem = f"it has no valid fix of {', '.join(FIX_SCHEMAS)} in CDR or JSON"
+            topic, text = self.undecoded_topic, "a fix in a compressed or damaged message"
+            return self.hints.choose_ground([Statement(f"its topic {topic}", text, None)] if topic else [], problem)
         start, end = np.searchsorted(self.track[:, 0], [start_index, end_index])
         positions = self.track[start:end] if start < end else self.track[[max(start - 1, 0)]]
-        return enclose_track(positions[:, 1:], self.hints.stated.radius_m or 0)
+        return enclose_track(positions[:, 1:], self.hints.choose_member("radius_m") or 0)
 
     def choose_time(self) -> datetime:
-        return self.hints.choose_time([self.first_time] if self.first_time else [], "it has no log time of a set clock")
+        times = [Statement("its log time", str(self.first_time), self.first_time)] if self.first_time else []
+        return self.hints.choose_time(times, "it has no log time of a set clock")
 
     def split(self) -> Iterator[Piece]:
         records: list[Record] = []

@@ -1,8 +1,12 @@
 """Capture times."""
 
 import bisect
+import re
 from datetime import datetime, timedelta, timezone
 
+from pydantic import TypeAdapter
+
+TIME_ADAPTER = TypeAdapter(datetime)
 UTC = timezone.utc
 UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 GPS_EPOCH = datetime(1980, 1, 6, tzinfo=UTC)
@@ -21,3 +25,15 @@ def convert_gps_time(seconds: float) -> datetime:
     time = GPS_EPOCH + timedelta(seconds=seconds - FIRST_LEAP_COUNT)
     steps = [leap_time + timedelta(seconds=index + 1) for index, leap_time in enumerate(LEAP_TIMES)]
     return time - timedelta(seconds=bisect.bisect_right(steps, time))
+
+
+def is_blank_time(text: str) -> bool:
+    """TIFF and EXIF write an unknown time with spaces or zeros."""
+    return not text.strip("0:- ")
+
+
+def parse_tiff_time(text: str) -> datetime:
+    """Parse a time such as `2027:07:01 12:00:00` or one of RFC 3339, with or without a zone, or raise `ValueError`."""
+    if not (match := re.fullmatch(r"(\d{4})[:/-](\d\d)[:/-](\d\d)(.*)", text.strip())):
+        raise ValueError(f"{text!r} does not start with a date")
+    return TIME_ADAPTER.validate_python("{}-{}-{}{}".format(*match.groups()))

@@ -1,24 +1,23 @@
-"""Puts the pieces and tiles of one file that the ledger lacks, and splits a piece that exceeds a limit."""
+"""Puts the pieces and tiles of one file that the node lacks, and splits a piece that exceeds a limit."""
 
-import json
-import os
-from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping
+import math
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import asdict, dataclass, field
-from datetime import datetime
 from http import HTTPStatus
 from typing import Any
 
-from ..client import Client
-from ..errors import ApiError, StorageFullError
-from ..terrain.derive import DerivedTile
+from ..errors import ApiError
 from ..terrain.tile import TILE_KIND, TILE_KINDS, TILE_MEDIA_TYPE, TerrainError
-from .errors import IngestError, PostponedError
-from .files import Version, check_unchanged
+from .corrections import FileCorrection
+from .destination import NodeFullError, Product
+from .entries import LEGACY_PREFIX, TAG_PROPERTY, WHOLE_KEY, Entry, convert_from_ms, convert_to_ms
+from .errors import IngestError
 from .ground import Ground, convert_footprint
-from .kinds import DEFAULT_KINDS, PROPERTIES_KIND, describe_missing_kind
-from .ledger import FileKey, Ledger, StoredPiece
+from .identity import compute_tag, dump_fields, encode_json
+from .kinds import DEFAULT_KINDS, PROPERTIES_KIND
+from .ledger import DERIVATION_VERSION, Result
 from .piece import Content, Piece
+from .proximity import measure_distance_m
 from .sidecar import Hints
 
 # A header of 1,410 bytes has this many for its source, kind, media type and properties, beside the largest footprint
@@ -27,41 +26,8 @@ TEXT_BUDGET_BYTES = 770
 # Sources wait while unsaved data fills this share of the store. The rest is for hazards, tiles and prefetched ground.
 MAX_BACKLOG_SHARE = 0.5
 MAX_PIECE_SHARE = 0.25
-WHOLE_KEY = ""
-# In the ledger, in place of a kind. No kind has a control character.
-DERIVED_TILES = "\ttiles"
-
-
-class NodeFullError(PostponedError):
-    def __init__(self, max_backlog_bytes: int) -> None:
-        super().__init__("the node has no space for it until more of its observations are saved")
-        self.max_backlog_bytes = max_backlog_bytes
-        """Another attempt can succeed once the node's backlog has fallen to this."""
-
-
-@dataclass
-class Destination:
-    """The node, and what all files share."""
-
-    client: Client
-    node_name: str
-    ledger: Ledger
-    max_payload_bytes: int
-    """Falls when the node refuses a payload."""
-    warn: Callable[[str], None]
-    checked_kinds: set[str] = field(default_factory=lambda: {PROPERTIES_KIND})
-
-    def check_kind(self, kind: str) -> None:
-        """A misspelled kind would keep a hazard out of every answer, so only the default kinds may be missing."""
-        if kind not in self.checked_kinds and kind not in (names := [it.name for it in self.client.get_fleet().kinds]):
-            if kind not in DEFAULT_KINDS:
-                raise IngestError(f"kind {kind!r} is none of the fleet's: {', '.join(names)}")
-            self.warn(describe_missing_kind(kind))
-        self.checked_kinds.add(kind)
-
-
-def encode_json(value: object) -> bytes:
-    return json.dumps(value, sort_keys=True, separators=(",", ":"), ensure_ascii=False, allow_nan=False).encode()
+# A piece that 0.5.0 stored further than this from its position is replaced.
+MAX_LEGACY_SHIFT_M = 5
 
 
 def iter_parts(piece: Piece, refusal: str) -> Iterator[Piece]:
@@ -73,69 +39,146 @@ def iter_parts(piece: Piece, refusal: str) -> Iterator[Piece]:
 
 @dataclass
 class FileUpload:
-    destination: Destination
+    correction: FileCorrection
     hints: Hints
-    version: Version
-    file: FileKey
     content: Content
-    show_progress: Callable[["FileUpload"], None]
-    counts: Counter[str] = field(default_factory=Counter)
-    """Of the observations put in this run, by kind."""
-    size_bytes: int = 0
+    ids: list[str] = field(default_factory=list)
+    """The file's present observations, so far."""
+    outdated_entries: list[Entry] = field(default_factory=list)
+    """Each new observation supersedes the nearest of these."""
 
-    @property
-    def kind(self) -> str:
-        return self.hints.stated.kind or self.content.default_kind
+    def __post_init__(self) -> None:
+        self.destination, self.file = self.correction.destination, self.correction.file
+        self.ledger = self.destination.ledger
+        self.kind: str = self.hints.choose_member("kind") or self.content.default_kind
+        self.importance: float = self.hints.choose_member("importance") or 1
+        self.properties = (self.hints.sidecar.properties or {}) | self.content.properties
+        self.file_time_ms = convert_to_ms(self.content.whole.captured_at)
+        self.entries: dict[tuple[str, str, str], list[Entry]] = {}
+        """Those of the file's content, by recipe, kind and key."""
 
-    def put_content(self) -> None:
+    def put_content(self) -> Result:
         """The tiles go first: they are small, and they are what other robots drive on."""
-        ledger, revision = self.destination.ledger, self.destination.ledger.revision
         self.destination.check_kind(self.kind)
         ground = self.content.whole.locate()
+        self.correction.adopt_legacy_entries(self.file_time_ms, ground)
+        recipe = self.compute_recipe(ground)
+        self.adopt_legacy_pieces(recipe, ground)
+        for entry in self.ledger.list_entries(self.file.content_tag):
+            self.entries.setdefault((entry.recipe, entry.kind, entry.key), []).append(entry)
+        self.put_tiles()
+        pieces = [it for it in self.ledger.list_entries(self.file.content_tag) if it.recipe == recipe]
+        pieces = [it for it in pieces if not it.is_superseded]
+        kept_ids = {*self.ids, *(it.id for it in pieces)}
+        if self.kind in DEFAULT_KINDS:
+            self.outdated_entries = self.correction.list_outdated_entries(self.file_time_ms, kept_ids)
+        keys = [it.key.split(".") for it in pieces if it.kind == self.kind and it.key]
+        split_keys = {".".join(parts[:count]) for parts in keys for count in range(len(parts))}
+        self.put_piece(self.content.whole, WHOLE_KEY, recipe, split_keys, lambda: ground)
+        for entry in (it for it in pieces if it.kind == PROPERTIES_KIND):
+            self.put_properties(entry)
+        return self.build_result()
+
+    def build_result(self) -> Result:
+        has_members = self.file.is_correctable and bool(self.file.sidecar.model_fields_set)
+        return Result(list(self.ids), self.file_time_ms, dict(self.hints.gaps), has_members, DERIVATION_VERSION)
+
+    def compute_recipe(self, ground: Ground | None) -> str:
+        """Return that of the pieces. A file that is too wide for one `ground` has only the settings that locate it."""
+        sidecar = self.hints.sidecar
+        names = () if ground else ("radius_m", "position_topic")
+        settings = [getattr(sidecar, name) or getattr(self.hints.options, name) for name in names]
+        header = [self.kind, self.file_time_ms, self.importance, sidecar.media_type, self.properties]
+        return compute_tag(encode_json([header, ground and asdict(ground), settings, self.content.split_settings]))
+
+    def adopt_legacy_pieces(self, recipe: str, ground: Ground | None) -> None:
+        """Keep the pieces that 0.5.0 stored with these settings, unless it gave them another position or time."""
+        entries = [it for it in self.ledger.list_entries(self.file.content_tag) if it.recipe.startswith(LEGACY_PREFIX)]
+        legacy_recipe = entries and LEGACY_PREFIX + self.file.compute_legacy_settings_hash()
+        entries = [it for it in entries if it.recipe == legacy_recipe and not it.is_superseded]
+        pieces = {it.key: it for it in entries if it.kind == self.kind}
+        # The first piece has the time of the whole file, and a shift of the datum moves all alike.
+        piece, key = self.content.whole, WHOLE_KEY
         try:
-            if self.content.tiles is not None and not ledger.has_completed(self.file, DERIVED_TILES):
-                self.put_tiles(self.content.tiles)
-                ledger.add_completion(self.file, DERIVED_TILES, revision)
+            while pieces and key not in pieces and len(key) < max(map(len, pieces)):
+                piece, key = next(piece.split()), f"{key}.0".lstrip(".")
+        except IngestError:
+            return
+        if (first := pieces.get(key)) is None:
+            return
+        if first.file_time_ms is not None and first.file_time_ms != convert_to_ms(piece.captured_at):
+            if self.hints.gaps.get("captured_at"):
+                stored_at = convert_from_ms(first.file_time_ms).isoformat()
+                problem = f"it is stored with the time {stored_at}, but --captured-at is {piece.captured_at}"
+                raise self.hints.build_refusal(problem, captured_at=stored_at)
+            return
+        position = piece.locate() if key else ground
+        if position and measure_distance_m(position, Ground(first.lat, first.lon)) <= MAX_LEGACY_SHIFT_M:
+            kept = [it for it in entries if it.kind in (self.kind, PROPERTIES_KIND)]
+            self.ledger.replace_entries(it._replace(recipe=recipe, file_time_ms=self.file_time_ms) for it in kept)
+
+    def iter_tiles(self) -> Iterator[tuple[str, Product]]:
+        """Yield each with its recipe."""
+        tile = None
+        try:
+            for tile in self.content.tiles or ():
+                ground, captured_at = convert_footprint(tile.footprint), self.content.whole.captured_at
+                settings = [compute_tag(tile.payload), asdict(ground), self.file_time_ms, self.importance]
+                product = Product(tile.kind, tile.payload, TILE_MEDIA_TYPE, captured_at, ground, self.importance)
+                yield compute_tag(encode_json(settings)), product
+            if tile is None and self.content.tiles is not None:
+                raise TerrainError("its heights are too few or too far apart for slopes")
         except TerrainError as error:
-            self.destination.warn(f"{self.hints.path} gives no {TILE_KIND}: {error}")
-        self.put_piece(self.content.whole, WHOLE_KEY, ledger.read_pieces(self.file, self.kind), lambda: ground)
-        for piece in self.list_outdated_pieces():
-            # The new sidecar gives no piece with its kind and key.
-            payload, position = encode_json({"withdrawn": piece.id}), Ground(piece.lat, piece.lon)
-            when = self.content.whole.captured_at
-            self.put_payload(payload, PROPERTIES_KIND, piece.id, "application/json", when, position, {}, piece.id)
-        ledger.add_completion(self.file, self.hints.stated.kind or "", revision)
+            self.destination.warn(f"{self.hints.path} gives no {'further ' if tile else ''}{TILE_KIND}: {error}")
 
-    def list_outdated_pieces(self) -> list[StoredPiece]:
-        """Only the default kinds are corrected: an equal file with another sidecar may be a second hazard."""
-        is_correction = self.kind in DEFAULT_KINDS and self.hints.sidecar.model_fields_set
-        pieces = self.destination.ledger.list_outdated_pieces(self.file) if is_correction else []
-        return [piece for piece in pieces if piece.kind in DEFAULT_KINDS]
+    def list_outdated_tiles(self, kept_ids: Iterable[str]) -> list[Entry]:
+        entries = self.correction.list_outdated_entries(self.file_time_ms, set(kept_ids))
+        return [entry for entry in entries if entry.kind in TILE_KINDS]
 
-    def put_tiles(self, tiles: Iterable[DerivedTile]) -> None:
-        stored_keys = {key for kind in TILE_KINDS for key in self.destination.ledger.read_pieces(self.file, kind)}
-        key = None
-        for index, tile in enumerate(tiles):
-            if (key := str(index)) not in stored_keys:
-                captured_at, ground = self.content.whole.captured_at, convert_footprint(tile.footprint)
-                self.put_payload(tile.payload, tile.kind, key, TILE_MEDIA_TYPE, captured_at, ground, {})
-        if key is None:
-            raise TerrainError("its heights are too few or too far apart for slopes")
+    def put_tiles(self) -> None:
+        """The tiles have a result of their own, so that they are derived once although the source waits for space."""
+        settings_hash = compute_tag(encode_json([self.file.settings_hash, dump_fields(self.hints.options)]))
+        result = self.ledger.read_results(self.file.content_tag).get(settings_hash)
+        if result and self.ledger.is_complete(result):
+            self.ids += result.ids
+        else:
+            tiles: Iterable[tuple[str, Product]] = self.iter_tiles()
+            if self.list_outdated_tiles([]):
+                # No tile may supersede one that a later tile equals.
+                tiles = list(tiles)
+                equal_entries = (self.find_entry(recipe, product.kind, WHOLE_KEY) for recipe, product in tiles)
+                self.outdated_entries = self.list_outdated_tiles(it.id for it in equal_entries if it)
+            for recipe, product in tiles:
+                if not self.keep_entry(recipe, product.kind, WHOLE_KEY):
+                    self.put_product(product, recipe, WHOLE_KEY, {})
+            if self.ids:
+                result = self.build_result()._replace(has_sidecar_members=False)
+                self.ledger.add_result(self.file.content_tag, settings_hash, result)
+        self.correction.withdraw_entries(self.list_outdated_tiles(self.ids), self.file_time_ms)
+        self.outdated_entries = []
+
+    def find_entry(self, recipe: str, kind: str, key: str) -> Entry | None:
+        """Return the current entry. If concurrent processes have put several, each chooses the same."""
+        entries = (it for it in self.entries.get((recipe, kind, key), []) if not it.is_superseded)
+        return min(entries, key=lambda it: (not it.is_confirmed, it.id), default=None)
+
+    def keep_entry(self, recipe: str, kind: str, key: str) -> bool:
+        """Return whether that observation is stored already."""
+        if (entry := self.find_entry(recipe, kind, key)) is None or not entry.is_confirmed:
+            return False
+        self.ids.append(entry.id)
+        return True
 
     def put_piece(
-        self, piece: Piece, key: str, stored_keys: Mapping[str, str], locate: Callable[[], Ground | None]
+        self, piece: Piece, key: str, recipe: str, split_keys: set[str], locate: Callable[[], Ground | None]
     ) -> None:
-        if key in stored_keys:
+        if self.keep_entry(recipe, self.kind, key):
             return
-        prefix = f"{key}." if key else ""
-        if any(stored_key.startswith(prefix) for stored_key in stored_keys):
-            refusal: str | None = "an earlier run split it"
-        else:
-            refusal = self.try_put_piece(piece, key, locate)
+        refusal = "an earlier run split it" if key in split_keys else self.try_put_piece(piece, key, recipe, locate)
         for index, part in enumerate(iter_parts(piece, refusal) if refusal else ()):
-            self.put_piece(part, f"{prefix}{index}", stored_keys, part.locate)
+            self.put_piece(part, f"{key}.{index}".lstrip("."), recipe, split_keys, part.locate)
 
-    def try_put_piece(self, piece: Piece, key: str, locate: Callable[[], Ground | None]) -> str | None:
+    def try_put_piece(self, piece: Piece, key: str, recipe: str, locate: Callable[[], Ground | None]) -> str | None:
         """Return None once it is stored, or the limit that it exceeds."""
         destination = self.destination
         status = destination.client.get_status()
@@ -147,10 +190,10 @@ class FileUpload:
         max_backlog_bytes = int(status.storage.capacity_bytes * MAX_BACKLOG_SHARE) - len(payload)
         if self.kind in DEFAULT_KINDS and status.backlog.bytes > max_backlog_bytes:
             raise NodeFullError(max_backlog_bytes)
-        media_type = piece.media_type if key else self.hints.stated.media_type or piece.media_type
-        properties = (self.hints.stated.properties or {}) | self.content.properties | ({"piece": key} if key else {})
+        media_type = piece.media_type if key else self.hints.sidecar.media_type or piece.media_type
+        product = Product(self.kind, payload, media_type, piece.captured_at, ground, self.importance)
         try:
-            self.put_payload(payload, self.kind, key, media_type, piece.captured_at, ground, properties)
+            self.put_product(product, recipe, key, self.properties | ({"piece": key} if key else {}))
         except ApiError as error:
             if error.status == HTTPStatus.REQUEST_ENTITY_TOO_LARGE:
                 destination.max_payload_bytes = len(payload) - 1
@@ -159,58 +202,56 @@ class FileUpload:
             return error.detail
         return None
 
-    def put_payload(
-        self,
-        payload: bytes,
-        kind: str,
-        key: str,
-        media_type: str,
-        captured_at: datetime,
-        ground: Ground,
-        properties: dict[str, Any],
-        outdated_id: str | None = None,
-    ) -> str:
-        client, ledger = self.destination.client, self.destination.ledger
-        self.destination.check_kind(kind)
-        properties = properties | {"file_name": os.fsencode(self.hints.path.name).decode(errors="replace")}
-        max_property_bytes = TEXT_BUDGET_BYTES - len(f"{self.destination.node_name}{kind}{media_type}".encode())
-        if len(encode_json(properties)) > max_property_bytes:
-            properties = self.shorten_properties(properties, max_property_bytes, ground)
-        outdated_ids = [piece.id for piece in self.list_outdated_pieces() if (piece.kind, piece.key) == (kind, key)]
-        superseded_ids = [outdated_id] if outdated_id else outdated_ids[:1]
-        check_unchanged(self.hints.path, self.version)
-        try:
-            response = client.put_observation(
-                payload,
-                kind=kind,
-                captured_at=captured_at,
-                media_type=media_type,
-                importance=self.hints.stated.importance or 1,
-                properties=properties,
-                supersedes=superseded_ids,
-                **asdict(ground),
-            )
-        except StorageFullError as error:
-            raise NodeFullError(client.get_status().backlog.bytes - 1) from error
-        ledger.add_piece(self.file, StoredPiece(kind, key, response.id, ground.lat, ground.lon), superseded_ids)
-        self.counts[kind] += 1
-        self.size_bytes += len(payload)
-        self.show_progress(self)
-        return response.id
+    def build_entry(self, product: Product, recipe: str, key: str) -> Entry:
+        """An observation that the node may have lost is put as before, so that it keeps its id."""
+        if entry := self.find_entry(recipe, product.kind, key):
+            return entry._replace(is_confirmed=True)
+        lat, lon, file = product.ground.lat, product.ground.lon, self.file
+        path_tag = file.path_tag if product.kind in DEFAULT_KINDS else ""
+        name = self.correction.file_name
+        entry = Entry("", product.kind, key, lat, lon, name, file.content_tag, path_tag, self.file_time_ms, recipe)
+        candidates = [it for it in self.outdated_entries if (it.kind in TILE_KINDS) == (product.kind in TILE_KINDS)]
+        nearest = min(candidates, key=lambda it: (math.dist((it.lat, it.lon), (lat, lon)), it.id), default=None)
+        # Without `supersedes`, an observation that has been superseded would get its old id again.
+        replaced = nearest or next(reversed(self.entries.get((recipe, product.kind, key), [])), None)
+        return entry._replace(supersedes=replaced.id if replaced else "")
 
-    def shorten_properties(self, properties: dict[str, Any], max_bytes: int, ground: Ground) -> dict[str, Any]:
-        """Store them all as an observation of their own. Return its id, and the shortest members that fit beside it."""
-        shared = {name: value for name, value in properties.items() if name != "piece"}
-        properties_id = self.destination.ledger.read_pieces(self.file, PROPERTIES_KIND).get(WHOLE_KEY)
-        if properties_id is None:
-            when, where = self.content.whole.captured_at, Ground(ground.lat, ground.lon)
-            properties_id = self.put_payload(
-                encode_json(shared), PROPERTIES_KIND, WHOLE_KEY, "application/json", when, where, {}
-            )
-        kept: dict[str, Any] = {"properties_id": properties_id}
-        for name in sorted(
-            properties, key=lambda it: (it not in ("piece", "file_name"), len(encode_json(properties[it])), it)
-        ):
+    def put_product(self, product: Product, recipe: str, key: str, properties: dict[str, Any]) -> None:
+        entry = self.build_entry(product, recipe, key)
+        properties = properties | {"file_name": entry.file_name} | entry.build_tag_properties()
+        max_bytes = TEXT_BUDGET_BYTES - len(f"{self.destination.node_name}{product.kind}{product.media_type}".encode())
+        if len(encode_json(properties)) > max_bytes:
+            properties = self.shorten_properties(properties, max_bytes, entry)
+        while True:
+            [stored] = self.ledger.read_entries([self.correction.put_product(product, properties, entry)])
+            if not (stored.is_superseded and product.kind in DEFAULT_KINDS):
+                break
+            entry = entry._replace(supersedes=stored.id)
+        self.outdated_entries = [it for it in self.outdated_entries if it.id != entry.supersedes]
+        self.ids.append(stored.id)
+
+    def put_properties(self, piece_entry: Entry) -> str:
+        """Store all properties of the pieces as an observation of their own, and return its id."""
+        selector = piece_entry.recipe, PROPERTIES_KIND, WHOLE_KEY
+        entry = self.find_entry(*selector) or piece_entry._replace(
+            kind=PROPERTIES_KIND, key=WHOLE_KEY, path_tag="", supersedes="", is_confirmed=False
+        )
+        if not entry.is_confirmed:
+            name, ground = {"file_name": entry.file_name}, Ground(entry.lat, entry.lon)
+            payload, captured_at = encode_json(self.properties | name), self.content.whole.captured_at
+            product = Product(PROPERTIES_KIND, payload, "application/json", captured_at, ground, self.importance)
+            entry = entry._replace(is_confirmed=True)
+            entry = entry._replace(id=self.correction.put_product(product, name, entry))
+            self.entries[selector] = [entry]
+        if entry.id not in self.ids:
+            self.ids.append(entry.id)
+        return entry.id
+
+    def shorten_properties(self, properties: dict[str, Any], max_bytes: int, entry: Entry) -> dict[str, Any]:
+        """Return the id of the observation that has them all, and the shortest members that fit beside it."""
+        kept: dict[str, Any] = {"properties_id": self.put_properties(entry)}
+        ranks = {TAG_PROPERTY: 0, "piece": 1, "file_name": 1}
+        for name in sorted(properties, key=lambda it: (ranks.get(it, 2), len(encode_json(properties[it])), it)):
             if len(encode_json(longer := {name: properties[name]} | kept)) <= max_bytes:
                 kept = longer
         return kept

@@ -1,0 +1,60 @@
+"""Finds the files that describe a file: its JSON sidecar, its .prj file, and those that GDAL reads beside a raster."""
+
+import errno
+import stat
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+CLOUD_SUFFIXES, RASTER_SUFFIXES = (".las", ".laz"), (".tif", ".tiff")
+WORLD_FILE_SUFFIXES = (".tfw", ".tifw", ".tiffw", ".wld")
+# GDAL appends these to a raster's name or stem. No observation has all of their content.
+GDAL_SUFFIXES = (".aux.xml", ".aux", ".msk", ".tab", ".imd")
+
+
+@dataclass(frozen=True)
+class AuxiliaryPaths:
+    sidecar: Path | None
+    prj: Path | None
+    world_files: tuple[Path, ...]
+    gdal_files: tuple[Path, ...]
+
+    def list_paths(self) -> list[Path]:
+        return [it for it in (self.sidecar, self.prj, *self.world_files, *self.gdal_files) if it]
+
+
+def is_regular_file(path: Path) -> bool:
+    """Raises `OSError` if that is unknown: an unreadable sidecar must not count as absent."""
+    try:
+        return stat.S_ISREG(path.stat().st_mode)
+    except OSError as error:
+        if error.errno == errno.ENAMETOOLONG or (error.errno == errno.ENOENT and not path.is_symlink()):
+            return False
+        raise
+
+
+def find_auxiliary_paths(path: Path, has_name: Callable[[str], bool] = lambda _: True) -> AuxiliaryPaths:
+    """`has_name` saves system calls: it returns False for a lower-case name that the directory lacks in any case."""
+
+    def find_paths(base: Path, stems: Iterable[str], suffixes: Iterable[str]) -> tuple[Path, ...]:
+        bases = dict.fromkeys((stem, suffix) for suffix in suffixes for stem in stems)
+        # Some file systems ignore the case of names.
+        names = (
+            stem + ending
+            for stem, suffix in bases
+            if (name := (stem + suffix).lower()) != base.name.lower() and (base is not path or has_name(name))
+            for ending in (suffix, suffix.upper())
+        )
+        paths = map(base.with_name, names)
+        return tuple(filter(is_regular_file, paths))
+
+    stems, suffix = [path.name, path.stem, path.stem.removesuffix(".copc")], path.suffix.lower()
+    sidecars = find_paths(path, stems, [".json"])
+    prj_files = find_paths(path, stems, [".prj"]) if suffix in (*CLOUD_SUFFIXES, *RASTER_SUFFIXES) else ()
+    world_files = gdal_files = tuple[Path, ...]()
+    if suffix in RASTER_SUFFIXES:
+        # GDAL is given the target of a link.
+        target = path.resolve() if path.is_symlink() else path
+        world_files = find_paths(target, [target.stem], WORLD_FILE_SUFFIXES)
+        gdal_files = find_paths(target, [target.name, target.stem], GDAL_SUFFIXES)
+    return AuxiliaryPaths(next(iter(sidecars), None), next(iter(prj_files), None), world_files, gdal_files)

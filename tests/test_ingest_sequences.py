@@ -1,0 +1,259 @@
+"""Seeded sequences of edits, copies, corrections, kills and losses, against a first ingest of the same files.
+
+INGEST_SEEDS=100-400 selects other seeds.
+"""
+
+import contextlib
+import json
+import multiprocessing
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+from collections import Counter
+from datetime import timedelta
+from pathlib import Path
+
+import pytest
+import rasterio
+from affine import Affine
+from cairn_client import Client
+from cairn_client.entry_points import run_ingest
+
+from ingest_fleet import Fleet, list_headers
+from ingest_support import ADJUSTED_GPS_TIME_S, CAPTURED_AT, create_points, write_cloud, write_photo
+from support import CAIRN, TIMEOUT_S
+from terrain_support import ORIGIN, UTM_6N, create_heights, write_raster
+
+pytestmark = pytest.mark.filterwarnings("ignore::rasterio.errors.NotGeoreferencedWarning")
+
+FIRST_SEED, END_SEED = map(int, os.environ.get("INGEST_SEEDS", "0-4").split("-"))
+STEP_COUNT = 14
+NAMES = ["dem.tif", "grid.tif", "scan.laz", "view.jpg"]
+CORRECTIONS = {
+    ".tif": [{"is_elevation": False}, {"is_elevation": True}, {"height_unit": "ft"}, {"crs": "EPSG:32605"}],
+    ".laz": [{"is_elevation": False}, {"height_unit": "ft"}, {"crs": "EPSG:32605"}],
+    ".jpg": [{"lat": 68.6, "lon": -150}, {"radius_m": 30}, {"kind": "orthophoto"}],
+}
+COMMON_CORRECTIONS = [{}, {"importance": 0.5}, {"properties": {"rig": 7}}, {"properties": {"notes": "x" * 900}}]
+# A process that is forked from this server starts without the second that the imports take.
+CONTEXT = multiprocessing.get_context("forkserver")
+CONTEXT.set_forkserver_preload(["cairn_client.ingest.command", __name__])
+
+
+def run_command(arguments, log_path, kill_step):
+    """Kill this process and its children at `kill_step`. Each put has two steps: its start and its end."""
+    put_observation, steps = Client.put_observation, iter(range(10**6))
+
+    def count_step():
+        if next(steps) == kill_step:
+            os.killpg(0, signal.SIGKILL)
+
+    def put_and_count(*arguments, **parameters):
+        count_step()
+        response = put_observation(*arguments, **parameters)
+        count_step()
+        return response
+
+    os.setpgid(0, 0)
+    os.dup2(os.open(log_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC), sys.stderr.fileno())
+    Client.put_observation, sys.argv = put_and_count, list(map(str, arguments))
+    run_ingest()
+
+
+def describe_header(header):
+    """Leave out what depends on the history, and on which of several copies was stored."""
+    properties = {name: header.properties.get(name) for name in ("rig", "piece", "crs", "transform")}
+    properties["has_properties_id"] = "properties_id" in header.properties
+    return header.model_dump_json(exclude={"id", "supersedes", "properties"}) + json.dumps(properties)
+
+
+class Robot:
+    def __init__(self, directory, stack):
+        directory.mkdir()
+        self.fleet = Fleet(directory, api_port=7703 + (directory.name == "reference"))
+        self.fleet.create()
+        self.stack, self.saved_headers = stack.enter_context(contextlib.ExitStack()), {}
+        self.client = self.stack.enter_context(self.fleet.start_node("rover"))
+
+    def restart_node(self, is_disk_replaced):
+        """Otherwise, its index is rebuilt."""
+        self.stack.close()
+        bundle = self.fleet.get_bundle("rover")
+        if is_disk_replaced:
+            shutil.rmtree(bundle / "data")
+            (bundle / "data").mkdir()
+        arguments = ["fleet", "init-disk", bundle] if is_disk_replaced else ["repair", bundle, "--rebuild-index"]
+        subprocess.run([CAIRN, *arguments], cwd=self.fleet.directory, check=True, capture_output=True)
+        self.client = self.stack.enter_context(self.fleet.start_node("rover"))
+
+    def delete_ledger(self):
+        shutil.rmtree(self.fleet.directory / "ledger", ignore_errors=True)
+
+    def run_ingest(self, paths, options, kill_step=None):
+        program, _, *common_options = self.fleet.build_command(*options)
+        log_path = self.fleet.directory / "log"
+        process = CONTEXT.Process(target=run_command, args=([program, *paths, *common_options], log_path, kill_step))
+        process.start()
+        process.join(TIMEOUT_S)
+        print(f"  {self.fleet.directory.name}: status {process.exitcode}\n{log_path.read_text()}")
+        assert process.exitcode in (0, 1, -signal.SIGKILL)
+        assert "Traceback" not in log_path.read_text()
+        return process.exitcode, log_path.read_text()
+
+    def count_current_observations(self):
+        headers = (self.saved_headers | {header.id: header for header in list_headers(self.client)}).values()
+        superseded_ids = {id_ for header in headers for id_ in header.supersedes}
+        current_headers = (it for it in headers if it.id not in superseded_ids and it.kind != "file_properties")
+        return Counter(map(describe_header, current_headers))
+
+
+def list_auxiliary_paths(path):
+    return [Path(f"{path}.json"), path.with_suffix(".tfw")]
+
+
+def copy_file(path, directory, has_sidecar=True):
+    directory.mkdir(parents=True, exist_ok=True)
+    Path(f"{directory / path.name}.json").unlink(missing_ok=True)
+    for it in [path, *list_auxiliary_paths(path)[not has_sidecar :]]:
+        if it.exists():
+            shutil.copyfile(it, directory / it.name)
+
+
+class Sequence:
+    def __init__(self, seed, directory, stack):
+        self.random, self.files, self.earlier = random.Random(seed), directory / "files", directory / "earlier"
+        self.robot, self.reference = Robot(directory / "robot", stack), Robot(directory / "reference", stack)
+        # With both its ledger and its disk lost, nothing on a robot names what the stations have.
+        self.loss_steps = [self.rebuild_index, self.delete_ledger if seed % 3 else self.replace_disk]
+        self.options = self.random.choice([[], ["--max-payload-bytes", "6000"]])
+        # By path: the hour of its capture, and the numbers of the contents that it has had with that.
+        self.versions, self.last_number = {}, 0
+        self.earlier.mkdir()
+        (self.files / "scans").mkdir(parents=True)
+        for name in self.random.sample(NAMES, 2):
+            self.write_capture(self.files / "scans" / name)
+
+    def draw_number(self):
+        self.last_number += 1
+        return self.last_number
+
+    def write_capture(self, path):
+        self.versions[path] = (self.draw_number(), [])
+        Path(f"{path}.json").unlink(missing_ok=True)
+        self.replace_content(path)
+
+    def replace_content(self, path):
+        """Keep its capture time. The content may be one that it has had before."""
+        hour, numbers = self.versions[path]
+        number = self.random.choice([*numbers, self.draw_number()])
+        numbers.append(number)
+        captured_at = CAPTURED_AT + timedelta(hours=hour)
+        if path.suffix == ".laz":
+            write_cloud(path, create_points(20, 20, 1500, 5, number), gps_time=ADJUSTED_GPS_TIME_S + 3600 * hour)
+        elif path.suffix == ".jpg":
+            gps_tags = {29: f"{captured_at:%Y:%m:%d}", 7: (captured_at.hour, 0, 0)}
+            write_photo(path, gps_tags=gps_tags, seed=number)
+        else:
+            # GDAL deletes the auxiliary files of a raster that it overwrites.
+            path.unlink(missing_ok=True)
+            heights = create_heights(8, random.Random(number).choice([40, 300]), number)
+            write_raster(path, heights, None if path.stem == "grid" else ORIGIN, UTM_6N)
+            with rasterio.open(path, "r+") as dataset:
+                dataset.update_tags(ns="IMAGERY", ACQUISITIONDATETIME=captured_at.isoformat())
+            if not path.with_suffix(".tfw").exists():
+                self.edit_world_file(path)
+
+    def edit_world_file(self, path):
+        if path.stem == "grid":
+            grid = ORIGIN @ Affine.translation(self.random.choice([0, 500, 1000]) + 0.5, 0.5)
+            path.with_suffix(".tfw").write_text(f"1\n0\n0\n-1\n{grid.c}\n{grid.f}\n")
+
+    def edit_sidecar(self, path):
+        members = self.random.choice([*CORRECTIONS[path.suffix], *COMMON_CORRECTIONS])
+        print(" ", members)
+        Path(f"{path}.json").write_text(json.dumps(members))
+
+    def delete_sidecar(self, path):
+        Path(f"{path}.json").unlink(missing_ok=True)
+
+    def add_copy(self, path):
+        if not (copy_path := self.files / self.random.choice(["backup", "usb"]) / path.name).exists():
+            copy_file(path, copy_path.parent, self.random.random() < 0.5)
+            self.versions[copy_path] = self.versions[path]
+
+    def reuse_name(self, path):
+        """The reference gets the stored capture as a file of its own."""
+        if all(it.name != path.name for it in self.versions if it != path) and self.check_ingest():
+            copy_file(path, self.earlier / str(self.draw_number()))
+            self.write_capture(path)
+
+    def kill_ingest(self, _path):
+        self.robot.run_ingest([self.files], self.options, self.random.randrange(8))
+
+    def rebuild_index(self, _path):
+        self.robot.restart_node(is_disk_replaced=False)
+
+    def delete_ledger(self, _path):
+        self.robot.delete_ledger()
+
+    def replace_disk(self, _path):
+        """The stations have saved a random part, or all if there are captures whose files are gone."""
+        self.check_ingest()
+        saved_share = 1 if any(self.earlier.iterdir()) else 0.5
+        for header in list_headers(self.robot.client):
+            if self.random.random() < saved_share:
+                self.robot.saved_headers[header.id] = header
+        self.robot.restart_node(is_disk_replaced=True)
+
+    def resolve_conflicts(self):
+        """Do as the messages say: give all copies one sidecar and one world file."""
+        for path in self.versions:
+            if not Path(f"{path}.json").exists():
+                Path(f"{path}.json").write_text("{}")
+            for other in self.versions:
+                if other != path and other.read_bytes() == path.read_bytes():
+                    copy_file(path, other.parent)
+
+    def check_ingest(self):
+        """Return whether the status was 0."""
+        status, output = self.robot.run_ingest([self.files], self.options)
+        if status:
+            errors = [line for line in output.splitlines() if line.startswith("error")]
+            assert errors
+            assert all("its copy" in line or "but it now has none" in line or "is a copy" in line for line in errors)
+            return False
+        self.reference.delete_ledger()
+        self.reference.restart_node(is_disk_replaced=True)
+        assert self.reference.run_ingest([self.files, self.earlier], self.options)[0] == 0
+        assert self.robot.count_current_observations() == self.reference.count_current_observations()
+        return True
+
+    def run_steps(self):
+        edits = [self.edit_sidecar] * 4 + [self.replace_content] * 2 + [self.kill_ingest] * 2
+        steps = [*edits, self.edit_world_file, self.delete_sidecar, self.add_copy, self.reuse_name, *self.loss_steps]
+        assert self.check_ingest()
+        for _ in range(STEP_COUNT):
+            step, path = self.random.choice(steps), self.random.choice(list(self.versions))
+            print(step.__name__, path.relative_to(self.files))
+            step(path)
+            if self.random.random() < 0.5 and not self.check_ingest() and self.random.random() < 0.7:
+                self.resolve_conflicts()
+                assert self.check_ingest()
+        if not self.check_ingest():
+            self.resolve_conflicts()
+            assert self.check_ingest()
+        headers = list_headers(self.robot.client)
+        self.robot.delete_ledger()
+        if not self.robot.saved_headers and self.robot.run_ingest([self.files], self.options)[0] == 0:
+            assert list_headers(self.robot.client) == headers
+
+
+@pytest.mark.parametrize("seed", range(FIRST_SEED, END_SEED))
+def test_current_observations_equal_those_of_a_first_ingest(tmp_path, seed, monkeypatch):
+    monkeypatch.setenv("OPENBLAS_NUM_THREADS", "1")
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parent), prepend=os.pathsep)
+    with contextlib.ExitStack() as stack:
+        Sequence(seed, tmp_path, stack).run_steps()
