@@ -17,6 +17,8 @@ from shapely.geometry.base import BaseGeometry
 from .ground import Ground, enclose_geojson
 from .times import UTC
 
+HeightUnit = Literal["m", "dm", "cm", "mm", "ft", "us-ft"]
+
 
 def parse_crs(text: str) -> CRS:
     try:
@@ -67,7 +69,7 @@ class Fields(BaseModel):
     captured_at: Annotated[datetime, BeforeValidator(refuse_plain_number)] | None = None
     time_zone: Annotated[str, validate_with(parse_time_zone)] | None = None
     crs: Annotated[str, validate_with(parse_crs)] | None = None
-    height_unit: Literal["m", "dm", "cm", "mm", "ft", "us-ft"] | None = None
+    height_unit: Annotated[HeightUnit, BeforeValidator(lambda value: str(value).strip().lower())] | None = None
     is_elevation: bool | None = None
     lat: float | None = Field(None, ge=-90, le=90)
     lon: float | None = Field(None, ge=-180, le=180)

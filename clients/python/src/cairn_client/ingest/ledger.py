@@ -214,9 +214,9 @@ class Ledger:
         entries += self._select_entries(f"{condition} AND {is_open}", file.path_tag, file_time_ms, file.content_tag)
         return [entry for entry in entries if entry.kind in DEFAULT_KINDS]
 
-    def list_legacy_sources(self, content_tag: str) -> list[Entry]:
-        """Return the whole files with that content which 0.5.0 has put, and no ledger has recorded."""
-        return self._select_entries("content_tag = '' AND payload_tag = ?", content_tag)
+    def list_legacy_sources(self, payload_tag: str) -> list[Entry]:
+        """Return the observations with that payload which 0.5.0 has put, and no ledger has recorded."""
+        return self._select_entries("content_tag = '' AND payload_tag = ?", payload_tag)
 
     def list_legacy_entries(self, file_name: str, file_time_ms: int | None) -> list[Entry]:
         return self._select_entries("content_tag = '' AND file_time_ms = ? AND file_name = ?", file_time_ms, file_name)

@@ -58,7 +58,9 @@ def read_sidecar(path: Path) -> Fields:
     if (sidecar_path := find_auxiliary_paths(path).sidecar) is None:
         return Fields.model_validate({})
     try:
-        members = json.loads(read_small_file(sidecar_path), object_pairs_hook=refuse_repeated_names)
+        if not (data := read_small_file(sidecar_path)).strip():
+            raise ValueError("it is empty; a sidecar without members is {}")
+        members = json.loads(data, object_pairs_hook=refuse_repeated_names)
         if not isinstance(members, dict):
             raise ValueError("it is not a JSON object")
         return Fields.model_validate({name: value for name, value in members.items() if value not in (None, "")})

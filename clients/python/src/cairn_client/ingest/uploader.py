@@ -190,6 +190,10 @@ class FileUpload:
         max_backlog_bytes = int(status.storage.capacity_bytes * MAX_BACKLOG_SHARE) - len(payload)
         if self.kind in DEFAULT_KINDS and status.backlog.bytes > max_backlog_bytes:
             raise NodeFullError(max_backlog_bytes)
+        if key:
+            # The later pieces of a recording have times of their own, so only their hashes identify those of 0.5.0.
+            legacy_pieces = self.ledger.list_legacy_sources(compute_tag(payload))
+            self.ledger.replace_entries(it._replace(content_tag=self.file.content_tag) for it in legacy_pieces)
         media_type = piece.media_type if key else self.hints.sidecar.media_type or piece.media_type
         product = Product(self.kind, payload, media_type, piece.captured_at, ground, self.importance)
         try:
