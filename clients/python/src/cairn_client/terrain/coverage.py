@@ -57,6 +57,14 @@ def locate_centres(source_shape: Sequence[int], transform: Affine, target_shape:
     return locate_points((xs, ys), target_shape)
 
 
+def select_cells(is_candidate: Mask, window: Window, ground: BaseGeometry) -> Mask:
+    """Return those candidates among the cells of `window` whose centres lie in `ground`."""
+    (rows, columns), is_selected = np.nonzero(is_candidate), np.zeros_like(is_candidate)
+    centres = columns + window[1].start + 0.5, rows + window[0].start + 0.5
+    is_selected[rows, columns] = shapely.contains_xy(ground, *centres)
+    return is_selected
+
+
 def iter_patch_windows(shape: Sequence[int], cell_m: tuple[float, float]) -> Iterator[Window]:
     def list_slices(count: int, side_m: float) -> list[slice]:
         edges = np.linspace(0, count, math.ceil(count * side_m / MAX_PATCH_M) + 1).round().astype(int).tolist()
@@ -176,11 +184,6 @@ class Coverage:
 
     def find_gaps(self, window: Window, ground: BaseGeometry) -> Mask:
         """Return the cells of `window` that have an unknown point of `ground`, which is in columns and rows."""
-        shapely.prepare(ground)
         points = self._list_exposed_points(window)
-        is_gap = self._mark_cells(points[shapely.contains_xy(ground, points)], window)
-        rows, columns = np.nonzero(~self._is_touched[window])
-        is_gap[rows, columns] |= shapely.contains_xy(
-            ground, columns + window[1].start + 0.5, rows + window[0].start + 0.5
-        )
-        return is_gap
+        is_exposed = self._mark_cells(points[shapely.contains_xy(ground, points)], window)
+        return is_exposed | select_cells(~self._is_touched[window], window, ground)

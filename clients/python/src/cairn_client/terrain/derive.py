@@ -172,6 +172,12 @@ def interpolate_heights(points: Values, side_count: int, max_gap: float) -> tupl
     return heights, spacings
 
 
+def sharpen_heights(heights: Values) -> Values:
+    """Undo the blur of linear interpolation, whose kernel has a variance of 1/6 cell². A plane stays as it is."""
+    curvatures = (np.nan_to_num(np.diff(heights, 2, axis, prepend=np.nan, append=np.nan)) for axis in (0, 1))
+    return np.asarray(heights - sum(curvatures) / 12)
+
+
 def find_fine_cells(spacings_m: Values) -> Mask:
     """Return the regions whose heights are at most `MAX_FINE_SPACING_M` apart. A spacing of 0 is unknown."""
     is_known = spacings_m > 0
@@ -240,7 +246,8 @@ def iter_cloud_tiles(
         if np.isnan(elevation.values).all():
             continue
         to_metres = fit_metric_transform(elevation)
-        slopes_deg = np.fmax.reduce([compute_slopes_deg(layer, to_metres) for layer in heights])
+        layers = [heights[0], *map(sharpen_heights, heights[1:])]
+        slopes_deg = np.fmax.reduce([compute_slopes_deg(layer, to_metres) for layer in layers])
         is_known = np.isfinite(slopes_deg) & np.isfinite(elevation.values)
         is_fine = find_fine_cells(spacings * max(measure_cell_m(to_metres)))
         masks = {TILE_KIND: is_known & is_fine, COARSE_TILE_KIND: is_known & ~is_fine}

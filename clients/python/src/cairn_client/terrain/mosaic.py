@@ -19,11 +19,11 @@ from shapely.geometry.base import BaseGeometry
 
 from ..errors import NotFoundError
 from ..models import Answer, Kind, RankedHeader
-from .coverage import Coverage, Mask, Patch, Window, clip_window, iter_patch_windows
+from .coverage import Coverage, Mask, Patch, Window, clip_window, iter_patch_windows, select_cells
 from .datum import fit_transform
 from .footprint import MAX_EXCESS_M
 from .frame import MapFrame
-from .grid import Extent, find_touched_cells
+from .grid import Extent
 from .hazards import is_withdrawal
 from .tile import MAX_CELL_M, TILE_KIND, TILE_KINDS, Raster, TerrainError, decode_tile, measure_cell_m
 
@@ -122,9 +122,10 @@ class Mosaic:
         redundant_counts = np.zeros(self._shape, np.uint8)
         for tile in tiles:
             if not (is_listed := tile.id in listed_payloads):
-                window, is_needed = self._find_footprint_cells(tile)
-                is_needed &= self._is_queried[window] & (redundant_counts[window] < MAX_REDUNDANT_TILE_COUNT)
+                window, footprint = self._locate_footprint(tile)
+                is_needed = self._is_queried[window] & (redundant_counts[window] < MAX_REDUNDANT_TILE_COUNT)
                 is_needed &= ~(find_decided_cells(window) | self._is_blocked[window])
+                is_needed = select_cells(is_needed, window, footprint)
                 if not is_needed.any():
                     continue
                 redundant_counts[window] += is_needed
@@ -133,7 +134,8 @@ class Mosaic:
                 patches = list(self._iter_patches(*decode_tile(payload)))
             except (NotFoundError, TerrainError, ProjError) as error:
                 self.skipped_tiles[tile.id] = str(error)
-                self._block_cells(*self._find_footprint_cells(tile))
+                window, footprint = self._locate_footprint(tile)
+                self._block_cells(window, select_cells(self._is_queried[window], window, footprint))
                 continue
             # All patches see the coverage of the better tiles alone.
             masks = [is_listed or ~find_decided_cells(patch.window) for patch, _ in patches]
@@ -174,15 +176,11 @@ class Mosaic:
     def _convert_to_cells(self, geometry: BaseGeometry) -> BaseGeometry:
         return affinity.affine_transform(geometry, self._to_cells.to_shapely())
 
-    def _find_footprint_cells(self, tile: RankedHeader) -> tuple[Window, Mask]:
-        """Return a window around the footprint of `tile`, and those of its cells that the footprint touches."""
+    def _locate_footprint(self, tile: RankedHeader) -> tuple[Window, BaseGeometry]:
+        """Return a polygon that has the centre of each cell that the footprint of `tile` touches, and its window."""
         geometry, distance_m = self._frame.project_footprint(tile)
-        extent, corners = self._extent, np.reshape(self._convert_to_cells(geometry).bounds, (2, 2))
-        margin = distance_m / extent.resolution_m
-        rows, columns = window = clip_window(corners + np.array([[-margin], [margin]]), self._shape)
-        min_x, min_y = get_cell_transform(extent) @ (columns.start, rows.start)
-        part = Extent(min_x, min_y, columns.stop - columns.start, rows.stop - rows.start, extent.resolution_m)
-        return window, find_touched_cells(part, [(geometry, distance_m)])
+        polygon = self._convert_to_cells(geometry.buffer(distance_m + self._extent.get_half_diagonal_m()))
+        return clip_window(np.reshape(polygon.bounds, (2, 2)), self._shape), polygon
 
     def _block_cells(self, window: Window, is_selected: Mask) -> None:
         """A cell that better tiles know stays as it is."""
