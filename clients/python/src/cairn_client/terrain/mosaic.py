@@ -133,9 +133,10 @@ class Mosaic:
                 payload = listed_payloads.get(tile.id, partial(self._fetch_payload, tile))()
                 patches = list(self._iter_patches(*decode_tile(payload)))
             except (NotFoundError, TerrainError, ProjError) as error:
-                self.skipped_tiles[tile.id] = str(error)
-                window, footprint = self._locate_footprint(tile)
-                self._block_cells(window, select_cells(self._is_queried[window], window, footprint))
+                if is_listed:
+                    self.skipped_tiles[tile.id] = str(error)
+                    window, footprint = self._locate_footprint(tile)
+                    self._block_cells(window, select_cells(self._is_queried[window], window, footprint))
                 continue
             # All patches see the coverage of the better tiles alone.
             masks = [is_listed or ~find_decided_cells(patch.window) for patch, _ in patches]
