@@ -22,6 +22,7 @@ use cairn_model::fleet::{NodeId, Role};
 use rayon::prelude::*;
 
 pub use first_payload_deadline::FIRST_PAYLOAD_LIMIT_S;
+pub use never_blocked::OMITTED_HAZARD_RULE;
 pub use never_lost::{FINAL_LOSS_RULE, OVERDUE_LOSS_RULE, ROUTED_LOSS_RULE};
 pub use replication_deadline::REPLICATION_DEADLINE_RULE;
 pub use residual::RESIDUAL_DEADLINE_RULE;
@@ -31,6 +32,11 @@ pub use verdict::{Promise, Verdict, Verdicts, Violations};
 use self::deadline::Deadlines;
 use crate::run::{Evidence, Mismatch, Run, StoredCopy, Time, find_rows};
 use crate::scenario::{Availability, Fault, Scenario};
+
+/// Returns whether the rules of claims that the horizons of release 0.5.0 break are asserted.
+pub fn asserts_claims() -> bool {
+    std::env::var_os("CAIRN_ASSERT_CLAIMS").is_some()
+}
 
 pub fn check_run(scenario: &Scenario, run: &Run) -> Verdicts {
     validate_input(&Input::new(scenario, run))

@@ -6,10 +6,12 @@
 //!   `complete_since`, whose header or payload the named station held then. The time may be ahead only by a lead that
 //!   the station's clock has had, and that the answering robot's still has, or whose correction a satellite or robot
 //!   could have missed. The guarantee is stricter, but the checker does not know a claim's path.
+//! - Each claim covers the hazards that were saved before its `complete_through`, with the exceptions in `run/saved_hazards.rs`.
 
 use super::{Input, Verdict};
 use crate::run::MismatchKind;
 
+pub const OMITTED_HAZARD_RULE: &str = "claim omits a saved hazard";
 /// In real time. It separates a query that waited for a link from one that was slow on a busy machine.
 const MAX_QUERY_LATENCY_MS: f64 = 5000.0;
 
@@ -42,6 +44,8 @@ pub(super) fn validate_run(input: &Input<'_>) -> Verdict {
             MismatchKind::UnknownId => "answer with an id that no client put",
             MismatchKind::NotStored => "answer with an observation that the robot had not stored",
             MismatchKind::FalseCompleteness => "answer with a false complete_through",
+            MismatchKind::OmittedHazard if !super::asserts_claims() => continue,
+            MismatchKind::OmittedHazard => OMITTED_HAZARD_RULE,
         };
         verdict.reject_if(true, rule, || input.describe_mismatch(mismatch));
     }

@@ -137,6 +137,7 @@ impl RobotClient {
                 station: coverage.complete_station.clone()?,
                 since_s: to_seconds(coverage.complete_since?),
                 through_s: to_seconds(coverage.complete_through?),
+                unheard_stations: coverage.unheard_stations.clone().unwrap_or_default(),
             })
         });
         let mut answer =

@@ -59,6 +59,7 @@ pub fn build_demo_scenario() -> Scenario {
             cycle_s: CYCLE_S,
             is_overloaded: false,
             history_s: 0.0,
+            max_unheard_stations: 1,
             model,
         },
         nodes: nodes.collect(),

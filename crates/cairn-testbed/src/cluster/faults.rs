@@ -106,8 +106,7 @@ fn apply_faults(cluster: &Cluster, node: &ClusterNode, faults: &[Fault], time_s:
         inspect_data();
     }
     let mut active_faults = faults.iter().filter(|fault| fault.get_period().contains(&time_s));
-    let get_offset_s = |fault: &Fault| if let FaultKind::ClockSkew { offset_s } = fault.kind { offset_s } else { 0.0 };
-    node.set_clock_offset(active_faults.clone().map(get_offset_s).sum())?;
+    node.set_clock_offset(active_faults.clone().map(Fault::get_clock_offset_s).sum())?;
     if active_faults.any(Fault::stops_node) {
         return Ok(false);
     }

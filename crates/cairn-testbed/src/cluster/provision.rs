@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use cairn_client::{Client, ClientOptions};
-use cairn_model::fleet::{NodeId, Role};
+use cairn_model::fleet::{DEFAULT_MAX_UNHEARD_STATIONS, NodeId, Role};
 use cairn_node::address::LinkAddress;
 use cairn_node::config::{Config, Scope};
 use cairn_node::emulation::EmulationConfig;
@@ -145,7 +145,12 @@ pub(super) fn open_fleet(directory: &Path, scenario: &Scenario) -> Result<Operat
             address: None,
             config: Config::new(&node.name, node.storage_bytes),
         });
-        Operator::create(staging.path(), settings)?.add_nodes(enrolments.collect())?;
+        let mut operator = Operator::create(staging.path(), settings)?;
+        operator.add_nodes(enrolments.collect())?;
+        if fleet.max_unheard_stations != DEFAULT_MAX_UNHEARD_STATIONS {
+            operator.set_max_unheard_stations(fleet.max_unheard_stations)?;
+        }
+        drop(operator);
         std::fs::rename(staging.path(), directory)?;
         return Operator::open(directory);
     }
@@ -162,6 +167,7 @@ pub(super) fn open_fleet(directory: &Path, scenario: &Scenario) -> Result<Operat
         ),
         ("start", actual.created_at == expected.created_at),
         ("cycle_s", actual.cycle_ms == expected.cycle_ms),
+        ("max_unheard_stations", actual.max_unheard_stations == expected.max_unheard_stations),
         ("cell_resolution", actual.model.resolution == expected.model.resolution),
     ] {
         ensure!(is_equal, "{field} differs from that of the scenario that created {}", directory.display());

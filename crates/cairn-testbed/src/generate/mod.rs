@@ -150,6 +150,7 @@ pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario> {
         cycle_s: orbits.iter().map(Orbit::get_period_s).fold(0.0, f64::max).round(),
         is_overloaded: options.overloaded,
         history_s: 0.0,
+        max_unheard_stations: options.max_unheard_stations,
         model,
     };
     let visits = routes.into_iter().flat_map(|route| route.visits).collect();

@@ -74,6 +74,9 @@ pub struct GenerateOptions {
     /// State that the links cannot carry all data to every station, which waives rule A of promise 5
     #[arg(long)]
     pub overloaded: bool,
+    /// The manifest's limit on the stations that a claim may name as unheard
+    #[arg(long, default_value_t = 1, value_parser = parse_within(1..=1000_usize))]
+    pub max_unheard_stations: usize,
 
     /// Robot count; the generated region grows with it
     #[arg(long, help_heading = "Fleet", default_value_t = 400, value_parser = parse_within(1..=60_000_usize))]

@@ -1,4 +1,5 @@
-//! Verifies `complete_since` and `complete_through` in each answer against what the named station really held.
+//! Verifies `complete_since` and `complete_through` in each answer against what the named station really held,
+//! and against the [saved hazards](super::saved_hazards).
 
 use std::ops::Range;
 
@@ -6,47 +7,56 @@ use cairn_model::fleet::{NodeId, Role};
 
 use super::facts::Facts;
 use super::history::NodeRecorder;
-use super::{Answer, Mismatch, MismatchKind, StatedCompleteness, Time};
+use super::saved_hazards::Claim;
+use super::{Answer, Mismatch, MismatchKind, Time};
 use crate::scenario::FaultKind;
 
 /// The backward steps of its clock that a node may miss, according to `cairn_core::headers`. The second adds to its outage.
 const MAX_UNNOTICED_STEP_S: f64 = 10.0;
 const MAX_UNNOTICED_STEP_AFTER_OUTAGE_S: f64 = 120.0;
 
-/// Returns, for each false statement in `answer`, a mismatch that names one observation that it should have listed.
+/// Returns, for each statement in `answer` and each rule that it breaks, a mismatch that names one omitted observation.
 pub(super) fn list_false_statements(facts: Facts<'_>, recorders: &[NodeRecorder], answer: &Answer) -> Vec<Mismatch> {
     let scenario = facts.scenario;
     let visit = &scenario.visits[answer.visit as usize];
     let time_s = visit.entry_s.unwrap_or_default();
     let mut listed = [&answer.observations[..], &answer.headers].concat();
     listed.sort_unstable();
-    let find_mismatch = |statement: &StatedCompleteness| {
+    let mut mismatches = Vec::new();
+    let mut add_mismatch =
+        |observation, kind| mismatches.push(Mismatch { time_s, node: visit.robot, observation, kind });
+    for statement in &answer.completeness {
         let kind = scenario.settings.model.find_kind(&statement.kind);
-        let station = scenario.iter_role(Role::Station).find(|node| scenario.get_name(*node) == statement.station);
-        let observation = match station {
-            None => None,
-            Some(station) => {
-                let margin_s =
-                    facts.settings.get_tolerance_s() + compute_undetectable_skew_s(facts, station, visit.robot, time_s);
-                let was_held = |index: u32| {
-                    [statement.through_s, statement.through_s - margin_s]
-                        .into_iter()
-                        .all(|time_s| holds_header(facts, &recorders[station.index()], index, time_s))
-                };
-                let mut rows = facts.coverages[visit.area].iter_observations();
-                let (index, ..) = rows.find(|(index, row, _)| {
-                    Some(row.kind) == kind
-                        && row.time_s > statement.since_s + 0.001
-                        && listed.binary_search(index).is_err()
-                        && !scenario.is_retracted(row, time_s)
-                        && was_held(*index)
-                })?;
-                Some(index)
-            }
+        let Some(station) =
+            scenario.iter_role(Role::Station).find(|node| scenario.get_name(*node) == statement.station)
+        else {
+            add_mismatch(None, MismatchKind::FalseCompleteness);
+            continue;
         };
-        Some(Mismatch { time_s, node: visit.robot, observation, kind: MismatchKind::FalseCompleteness })
-    };
-    answer.completeness.iter().filter_map(find_mismatch).collect()
+        let omitted = facts.coverages[visit.area].iter_observations().filter(|(index, row, _)| {
+            Some(row.kind) == kind
+                && row.time_s > statement.since_s + 0.001
+                && listed.binary_search(index).is_err()
+                && !scenario.is_retracted(row, time_s)
+        });
+        let omitted = Vec::from_iter(omitted.map(|(index, ..)| index));
+        let margin_s =
+            facts.settings.get_tolerance_s() + compute_undetectable_skew_s(facts, station, visit.robot, time_s);
+        let through_s = statement.through_s - margin_s;
+        let was_held = |index: &&u32| {
+            let mut times_s = [statement.through_s, through_s].into_iter();
+            times_s.all(|time_s| holds_header(facts, &recorders[station.index()], **index, time_s))
+        };
+        if let Some(index) = omitted.iter().find(was_held) {
+            add_mismatch(Some(*index), MismatchKind::FalseCompleteness);
+        }
+        let claim =
+            Claim { facts, recorders, through_s, answer_s: time_s, unheard_stations: &statement.unheard_stations };
+        if let Some(index) = omitted.iter().find(|index| claim.requires_hazard(**index)) {
+            add_mismatch(Some(*index), MismatchKind::OmittedHazard);
+        }
+    }
+    mismatches
 }
 
 /// Returns how far `complete_through` may be ahead of the true time in an answer of `robot` at `time_s`. A node corrects it
@@ -92,7 +102,7 @@ fn merge_periods(mut periods: Vec<Range<f64>>) -> Vec<Range<f64>> {
 }
 
 /// Returns whether the node of `recorder` had the header or the payload of `observation` at `time_s`.
-fn holds_header(facts: Facts<'_>, recorder: &NodeRecorder, observation: u32, time_s: f64) -> bool {
+pub(super) fn holds_header(facts: Facts<'_>, recorder: &NodeRecorder, observation: u32, time_s: f64) -> bool {
     let time = Time::from_seconds(time_s);
     let faults = facts.availability.get_faults(recorder.node);
     // A header's write is not synced, so any crash soon after it may lose it.

@@ -3,14 +3,14 @@
 //! | File | Content |
 //! | --- | --- |
 //! | `report.json` | The figures of docs/scenarios.md, with `policy`, `speed` and `payload_scale` |
-//! | `answers.jsonl` | Per answered entry: `visit`, `latency_ms`, on a cluster its `sent_s`, the indexes of its `observations` and of the `headers` that it lists without a payload, its `estimated_recall`, and per kind its `completeness` (`kind`, `station`, `since_s`, `through_s`) |
+//! | `answers.jsonl` | Per answered entry: `visit`, `latency_ms`, on a cluster its `sent_s`, the indexes of its `observations` and of the `headers` that it lists without a payload, its `estimated_recall`, and per kind its `completeness` (`kind`, `station`, `since_s`, `through_s`, `unheard_stations`) |
 //! | `outcomes.csv` | Per `observation`: the put's `status` (`accepted`, `refused`, `down`, `unknown`); `saved_s` and `replicated_s`, when the second and the last station synced it; `released_s`, when its origin became free to delete it |
 //! | `links.csv` | Per `contact` and `sender`: `ready_s`, `first_payload_s`, `wire_bytes`, `new_payload_bytes`, `duplicate_payload_bytes` |
 //! | `beam_usage.csv` | With beams, per `satellite` and minute from `start_s`: its `wire_bytes` to robots, control traffic included |
 //! | `transfers.csv` | With `--trace`, per range that arrived: `contact`, `sender`, `observation`, `start_s`, `end_s`, `offset_bytes`, `bytes`, `class`, `score` (per byte), `duplicate_bytes`, and a `transmission` that the rows of one multicast share |
 //! | `headers.csv` | With `--trace`, per header that arrived without its payload and was new to the receiver: `contact`, `sender`, `observation`, `time_s` |
 //! | `copies.csv.gz` | Every copy of each observation that was late to a station, left a station, or was lost at its origin: `observation`, `node`, `stored_s`, `removed_s`, `state` (`intact`, `deleted`, `lost`, `unread`) |
-//! | `mismatches.csv` | Replies that differed from what was put: `time_s`, `node`, `observation`, `mismatch` (`payload`, `capture_time`, `source`, `unknown_id`, `not_stored`, `false_completeness`) |
+//! | `mismatches.csv` | Replies that differed from what was put: `time_s`, `node`, `observation`, `mismatch` (`payload`, `capture_time`, `source`, `unknown_id`, `not_stored`, `false_completeness`, `omitted_hazard`) |
 //! | `loads.csv.gz` | If any observation was late to a station, the loads that the checker subtracts: the `bytes` that `node` sent on `contact` from `time_s` or, without a contact, the change in what it stored, by `captured_s` (0 for custody) |
 //! | `downtime.csv` | `node`, `start_s`, `end_s`: time that a restart took beyond its fault's end |
 //!
@@ -88,13 +88,14 @@ const COPY_STATES: [(&str, CopyState); 4] = [
     ("lost", CopyState::Lost),
     ("unread", CopyState::Unread),
 ];
-const MISMATCH_KINDS: [(&str, MismatchKind); 6] = [
+const MISMATCH_KINDS: [(&str, MismatchKind); 7] = [
     ("payload", MismatchKind::Payload),
     ("capture_time", MismatchKind::CaptureTime),
     ("source", MismatchKind::Source),
     ("unknown_id", MismatchKind::UnknownId),
     ("not_stored", MismatchKind::NotStored),
     ("false_completeness", MismatchKind::FalseCompleteness),
+    ("omitted_hazard", MismatchKind::OmittedHazard),
 ];
 
 /// Fails unless `directory` is absent, empty, or holds a previous run. Call it before starting a long run.

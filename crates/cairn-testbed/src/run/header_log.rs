@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use cairn_model::fleet::{NodeId, Role};
 
-use super::packed_log::{PackedLog, SpillFile};
-use super::{Time, find_rows};
+use super::Time;
+use super::packed_log::SpillFile;
+use super::time_log::TimeLog;
 
 /// A header that arrived without its payload, and was new to the receiver: a row of `headers.csv`.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -20,20 +21,14 @@ pub struct HeaderArrival {
 pub(super) struct HeaderLog {
     /// The observation and time of each arrival. `None` on a satellite, which receives every header of the fleet and about
     /// which no figure asks.
-    log: Option<PackedLog<2>>,
-    /// What [`Self::select_times`] has taken from `log`, ascending.
-    times: Vec<(u32, Time)>,
+    log: Option<TimeLog>,
     /// `None` unless the run is traced.
     arrivals: Option<Vec<HeaderArrival>>,
 }
 
 impl HeaderLog {
     pub fn new(role: Role, is_traced: bool) -> Self {
-        Self {
-            log: (role != Role::Satellite).then(PackedLog::default),
-            times: Vec::new(),
-            arrivals: is_traced.then(Vec::new),
-        }
+        Self { log: (role != Role::Satellite).then(TimeLog::default), arrivals: is_traced.then(Vec::new) }
     }
 
     /// Returns whether [`Self::add_arrival`] keeps anything.
@@ -44,7 +39,7 @@ impl HeaderLog {
     pub fn add_arrival(&mut self, arrival: HeaderArrival, spill_file: &Arc<SpillFile>) {
         let time = Time::from_seconds(arrival.time_s);
         if let Some(log) = &mut self.log {
-            log.push([arrival.observation, time.0], spill_file);
+            log.add_time(arrival.observation, time, spill_file);
         }
         if let Some(arrivals) = &mut self.arrivals {
             arrivals.push(HeaderArrival { time_s: time.to_seconds(), ..arrival });
@@ -53,16 +48,12 @@ impl HeaderLog {
 
     /// Must precede [`Self::iter_times`], which then knows only the observations that are selected.
     pub fn select_times(&mut self, is_selected: impl Fn(u32) -> bool) {
-        let log = self.log.take().unwrap_or_default();
-        let selected = log.iter().filter(|[observation, _]| is_selected(*observation));
-        self.times = selected.map(|[observation, time_ms]| (observation, Time(time_ms))).collect();
-        self.times.shrink_to_fit();
-        self.times.sort_unstable();
+        self.log.iter_mut().for_each(|log| log.select_times(&is_selected));
     }
 
     /// Returns the times at which the header of `observation` arrived, earliest first.
     pub fn iter_times(&self, observation: u32) -> impl Iterator<Item = Time> {
-        find_rows(&self.times, observation, |(index, _)| *index).iter().map(|(_, time)| *time)
+        self.log.iter().flat_map(move |log| log.iter_times(observation))
     }
 
     pub fn take_arrivals(&mut self) -> Vec<HeaderArrival> {

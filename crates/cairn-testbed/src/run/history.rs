@@ -22,6 +22,7 @@ use super::header_log::{HeaderArrival, HeaderLog};
 use super::loads::ArrivalLog;
 use super::packed_log::{PackedLog, SpillFile};
 use super::send_order::{Departure, SendOrder};
+use super::time_log::TimeLog;
 use super::{Answer, BEAM_PERIOD_S, Mismatch, PutStatus, RunSettings, Time};
 use crate::scenario::{Availability, Scenario};
 
@@ -132,6 +133,9 @@ pub struct NodeRecorder {
     pub(super) beam_bytes: BTreeMap<u32, f64>,
     pub(super) arrivals: Option<Vec<Arrival>>,
     pub(super) headers: HeaderLog,
+    /// `None` if the driver cannot see receipts.
+    pub(super) receipts: Option<TimeLog>,
+    pub(super) noticed_rollbacks_s: Vec<f64>,
     pub(super) arrival_log: ArrivalLog,
     pub(super) answers: Vec<Answer>,
     pub(super) mismatches: Vec<Mismatch>,
@@ -176,6 +180,8 @@ impl NodeRecorder {
             beam_bytes: BTreeMap::new(),
             arrivals: settings.is_traced.then(Vec::new),
             headers: HeaderLog::new(role, settings.is_traced),
+            receipts: None,
+            noticed_rollbacks_s: Vec::new(),
             arrival_log: ArrivalLog::default(),
             answers: Vec::new(),
             mismatches: Vec::new(),
@@ -217,6 +223,23 @@ impl NodeRecorder {
     /// Records that a payload was quarantined or found missing. Optional for losses to a `wipe` or `rollback` fault.
     pub fn record_lost(&mut self, time_s: f64, observation: u32) {
         self.push_event(time_s, observation, EventKind::Lost);
+    }
+
+    /// States that the driver calls [`Self::record_receipt`]. Otherwise a station's copy counts as receipted once it is stored.
+    pub fn start_receipt_log(&mut self) {
+        self.receipts = Some(TimeLog::default());
+    }
+
+    /// Records that this station has signed a receipt for an observation of a distinct kind.
+    pub fn record_receipt(&mut self, time_s: f64, observation: u32) {
+        if let Some(log) = &mut self.receipts {
+            log.add_time(observation, Time::from_seconds(time_s), &self.spill_file);
+        }
+    }
+
+    /// Records that this station knows of its latest rollback. Optional: without it, the rollback counts as unnoticed.
+    pub fn record_noticed_rollback(&mut self, time_s: f64) {
+        self.noticed_rollbacks_s.push(time_s);
     }
 
     /// Records each `Event::LinkOpened`, in order with the contact's departures.

@@ -25,8 +25,10 @@ mod recall;
 mod receipt_routes;
 mod reduce;
 mod report;
+mod saved_hazards;
 mod scaling;
 mod send_order;
+mod time_log;
 mod timeline;
 mod waits;
 
@@ -274,6 +276,8 @@ pub struct StatedCompleteness {
     pub station: String,
     pub since_s: f64,
     pub through_s: f64,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unheard_stations: Vec<String>,
 }
 
 /// A difference between what `node` returned to the client and what was put.
@@ -299,6 +303,8 @@ pub enum MismatchKind {
     NotStored,
     /// The answer did not list an observation that its `complete_since` and `complete_through` cover.
     FalseCompleteness,
+    /// The answer did not list a hazard that was saved before its `complete_through`.
+    OmittedHazard,
 }
 
 /// A transfer of a lower rank left `duration_s` after `observation` had entered the same queue, and before it.

@@ -76,12 +76,14 @@ impl History {
 }
 
 /// Unpacks the header arrivals about which a figure asks: all of a station's, and a robot's in the areas that it visits.
+/// It unpacks a station's receipts too.
 fn select_headers(scenario: &Scenario, coverages: &[AreaCoverage], recorder: &mut NodeRecorder) {
     let visits = scenario.visits.iter().filter(|visit| visit.robot == recorder.node);
     let covering = visits.flat_map(|visit| coverages[visit.area].iter_observations());
     let visited: FxHashSet<_> = covering.map(|(observation, ..)| observation).collect();
     let is_station = scenario.get_role(recorder.node) == Role::Station;
     recorder.headers.select_times(|observation| is_station || visited.contains(&observation));
+    recorder.receipts.iter_mut().for_each(|log| log.select_times(|_| true));
 }
 
 /// Returns a mismatch for each observation in `answer` that the robot had not stored by the time of the reply.

@@ -48,7 +48,18 @@ impl<'a> Availability<'a> {
     /// Returns the period and rate factor of each link fault that applies to `contact`.
     pub fn iter_link_faults(&self, contact: &ContactRow) -> impl Iterator<Item = (Range<f64>, f64)> {
         let faults = self.get_faults(contact.node_a).iter().chain(self.get_faults(contact.node_b));
-        faults.filter_map(|fault| Some((fault.get_period(), fault.get_rate_factor(contact)?)))
+        faults.filter_map(|fault| match fault.kind {
+            FaultKind::Unenrolled => Some((self.find_unlisted_period(fault, contact.get_peer(fault.node)), 0.0)),
+            _ => Some((fault.get_period(), fault.get_rate_factor(contact)?)),
+        })
+    }
+
+    /// Returns the period in which the manifest of `node` lacks the station of the `unenrolled` fault.
+    fn find_unlisted_period(&self, unenrolled: &Fault, node: NodeId) -> Range<f64> {
+        let Range { start, end: enrolled_s } = unenrolled.get_period();
+        let delays =
+            self.get_faults(node).iter().filter(|it| it.kind == FaultKind::LateManifest && it.start_s < enrolled_s);
+        start..delays.map(|fault| fault.get_period().end).fold(enrolled_s, f64::max)
     }
 
     /// Returns the product of the factors of the link faults that apply to `contact` at any time in `period`.

@@ -11,6 +11,8 @@
 //! | `old_manifest` | | Its manifest lacks the last kind and the second half of the areas |
 //! | `retract` | Seconds | Every node's manifest retracts what this robot captured from `start_s - value` to `start_s` |
 //! | `revoke` | | Killed, and revoked in every node's manifest |
+//! | `unenrolled` | | This station neither runs nor is in any manifest until `end_s`. `start_s` is 0, and such stations end `nodes.csv` in the order of their `end_s`. |
+//! | `late_manifest` | | Its manifest keeps the stations that it had at `start_s`, so it has no link to one that is enrolled later |
 
 use std::ops::Range;
 
@@ -71,6 +73,10 @@ pub enum FaultKind {
     },
     /// As [`Self::Kill`], and every manifest revokes the node.
     Revoke,
+    /// The station does not run, and no manifest has it.
+    Unenrolled,
+    /// The node's manifest lacks the enrolments and revocations of stations since the fault's start.
+    LateManifest,
 }
 
 impl Fault {
@@ -82,7 +88,7 @@ impl Fault {
     /// Returns whether the node's process does not run during the fault.
     pub fn stops_node(&self) -> bool {
         use FaultKind::*;
-        matches!(self.kind, Kill | Pause | Wipe | Rollback { .. } | LostFiles { .. } | Revoke)
+        matches!(self.kind, Kill | Pause | Wipe | Rollback { .. } | LostFiles { .. } | Revoke | Unenrolled)
     }
 
     /// Returns whether the fault erases every write within its reach, and not a random sample of them.
@@ -100,14 +106,17 @@ impl Fault {
 
     /// Returns whether the fault changes the manifest of every node.
     pub fn is_fleet_wide(&self) -> bool {
-        matches!(self.kind, FaultKind::Retract { .. } | FaultKind::Revoke)
+        matches!(self.kind, FaultKind::Retract { .. } | FaultKind::Revoke | FaultKind::Unenrolled)
     }
 
     /// Returns whether a cluster of real processes cannot play the fault.
     pub fn needs_simulator(&self) -> bool {
         use FaultKind::*;
         self.is_fleet_wide()
-            || matches!(self.kind, LostFiles { .. } | ReadError | DiskFull { .. } | PlanShift { .. } | OldManifest)
+            || matches!(
+                self.kind,
+                LostFiles { .. } | ReadError | DiskFull { .. } | PlanShift { .. } | OldManifest | LateManifest
+            )
     }
 
     /// Returns whether the fault is active at any time in `period_s`.
@@ -123,6 +132,11 @@ impl Fault {
             _ => return false,
         };
         (-tolerance_s..=max_age_s + tolerance_s).contains(&(self.start_s - stored_s))
+    }
+
+    /// Returns how far the fault puts its node's clock ahead: 0 unless it is a `clock_skew`.
+    pub fn get_clock_offset_s(&self) -> f64 {
+        if let FaultKind::ClockSkew { offset_s } = self.kind { offset_s } else { 0.0 }
     }
 
     pub fn is_clock_skew(&self) -> bool {

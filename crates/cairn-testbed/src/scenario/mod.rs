@@ -5,6 +5,7 @@
 
 mod availability;
 mod fault;
+mod membership;
 mod read;
 mod saving_bound;
 mod settings;
@@ -116,8 +117,8 @@ impl Scenario {
             areas: self.areas.iter().cloned().collect(),
             retractions: Retractions::default(),
             header_format: cairn_model::header_codec::GROUPED_HEADER_FORMAT,
-            max_unheard_stations: cairn_model::fleet::DEFAULT_MAX_UNHEARD_STATIONS,
-            later_stations: Default::default(),
+            max_unheard_stations: self.settings.max_unheard_stations,
+            later_stations: self.iter_role(Role::Station).filter(|node| self.find_enrolment_s(*node) > 0.0).collect(),
             manifest_number: 0,
             claim_blocker: None,
         }

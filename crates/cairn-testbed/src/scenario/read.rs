@@ -111,7 +111,7 @@ impl WorkloadReader<'_> {
 
     fn read_faults(&self, path: &Path) -> table::Result<Vec<Fault>> {
         type ParseKind = fn(Option<NodeId>, Field<'_>) -> table::Result<FaultKind>;
-        let kind_parsers: [(&str, ParseKind); 15] = [
+        let kind_parsers: [(&str, ParseKind); 17] = [
             ("kill", |_, _| Ok(FaultKind::Kill)),
             ("pause", |_, _| Ok(FaultKind::Pause)),
             ("wipe", |_, _| Ok(FaultKind::Wipe)),
@@ -129,6 +129,8 @@ impl WorkloadReader<'_> {
             ("old_manifest", |_, _| Ok(FaultKind::OldManifest)),
             ("retract", |_, value| Ok(FaultKind::Retract { age_s: parse_time(value)? })),
             ("revoke", |_, _| Ok(FaultKind::Revoke)),
+            ("unenrolled", |_, _| Ok(FaultKind::Unenrolled)),
+            ("late_manifest", |_, _| Ok(FaultKind::LateManifest)),
         ];
         check_digit_groups(path, FAULT_COLUMNS, &["start_s", "end_s", "value"])?;
         check_title(path, ["start_s", "fault", "node"])?;

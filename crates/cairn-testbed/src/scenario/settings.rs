@@ -4,6 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use cairn_model::Timestamp;
+use cairn_model::fleet::DEFAULT_MAX_UNHEARD_STATIONS;
 use cairn_model::grid::Resolution;
 use cairn_model::value::{Kind, ValueModel};
 use cairn_operator::kinds::{KindTable, validate_kinds};
@@ -27,6 +28,8 @@ pub struct Settings {
     pub is_overloaded: bool,
     /// The simulator repeats the captures for this long before the start, as headers in the stations' archives.
     pub history_s: f64,
+    /// The setting of the fleet's manifest.
+    pub max_unheard_stations: usize,
     /// Its kinds are in file order.
     pub model: ValueModel,
 }
@@ -43,6 +46,7 @@ struct SettingsFile {
     cycle_s: Option<f64>,
     is_overloaded: Option<bool>,
     history_s: Option<f64>,
+    max_unheard_stations: Option<usize>,
     kinds: IndexMap<String, KindTable>,
 }
 
@@ -61,6 +65,7 @@ impl Settings {
             cycle_s,
             is_overloaded,
             history_s,
+            max_unheard_stations,
             kinds,
         } = toml::from_str(text)?;
         let start = start.as_str().map_or_else(|| start.to_string(), str::to_owned);
@@ -74,6 +79,8 @@ impl Settings {
         ensure!(warmup_s >= 0.0, "warmup_s {warmup_s} is not a non-negative number");
         let history_s = history_s.unwrap_or(0.0);
         ensure!(history_s >= 0.0, "history_s {history_s} is not a non-negative number");
+        let max_unheard_stations = max_unheard_stations.unwrap_or(DEFAULT_MAX_UNHEARD_STATIONS);
+        ensure!(max_unheard_stations > 0, "max_unheard_stations {max_unheard_stations} is not positive");
         let Ok(resolution) = Resolution::try_from(cell_resolution) else {
             bail!("cell_resolution {cell_resolution} is outside 0 to 15");
         };
@@ -87,6 +94,7 @@ impl Settings {
             cycle_s,
             is_overloaded,
             history_s,
+            max_unheard_stations,
             model,
         })
     }
@@ -102,6 +110,8 @@ impl Settings {
             cycle_s: Some(self.cycle_s),
             is_overloaded: self.is_overloaded.then_some(true),
             history_s: Some(self.history_s).filter(|history_s| *history_s > 0.0),
+            max_unheard_stations: Some(self.max_unheard_stations)
+                .filter(|count| *count != DEFAULT_MAX_UNHEARD_STATIONS),
             kinds: self.model.kinds.iter().map(to_table).collect(),
         })?)
     }

@@ -83,6 +83,8 @@ impl Scenario {
                 FaultKind::OldManifest => ("old_manifest", None, None),
                 FaultKind::Retract { age_s } => ("retract", None, Some(age_s)),
                 FaultKind::Revoke => ("revoke", None, None),
+                FaultKind::Unenrolled => ("unenrolled", None, None),
+                FaultKind::LateManifest => ("late_manifest", None, None),
             };
             row.add_number(format_decimal(fault.start_s))
                 .add_optional(fault.end_s.map(format_decimal))

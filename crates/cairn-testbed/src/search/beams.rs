@@ -21,8 +21,7 @@ const MAX_OFFSET_S: f64 = 40.0;
 pub fn add_beams(scenario: &mut Scenario, passes: &mut [ContactRow], seed: u64, stressors: &[Stressor]) {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     random.set_stream(1);
-    let probability = if stressors.len() == 1 { 1.0 } else { BEAM_PROBABILITY };
-    if !(stressors.contains(&Stressor::Beams) && random.random_bool(probability)) {
+    if !Stressor::Beams.is_drawn(stressors, BEAM_PROBABILITY, &mut random) {
         return;
     }
     let satellites: Vec<NodeId> = scenario.iter_role(Role::Satellite).filter(|_| random.random_bool(0.8)).collect();

@@ -59,9 +59,8 @@ pub fn list_divergences(scenario: &Scenario, simulation: &Simulation) -> Vec<Fin
             add_finding("full station is not catching up", &missing.iter().filter(|index| is_saved(*index)).collect());
         }
         // A station that is dead for good, and not revoked, may be the only holder of what a wiped one has lost.
-        let is_revoked =
-            |node| scenario.faults.iter().any(|fault| (fault.node, fault.kind) == (node, FaultKind::Revoke));
-        let is_dead = |station: &NodeId| !can_send(*station) && !is_revoked(*station);
+        let is_dead =
+            |station: &NodeId| !can_send(*station) && !scenario.is_revoked(*station, scenario.settings.duration_s);
         // The status does not name a linked station, although that may be unable to read the only copy.
         let has_only_copy = |station: NodeId| {
             let NodeSummary { status, intact, .. } = &simulation.nodes[station.index()];

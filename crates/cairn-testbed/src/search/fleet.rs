@@ -12,13 +12,14 @@ use rand_chacha::ChaCha8Rng;
 
 use super::beams::add_beams;
 use super::faults::generate_faults;
+use super::regions::generate_regional_fleet;
 use super::stressors::{Stressor, add_stressors};
 use crate::scenario::{ContactRow, Fault, FaultKind, NodeRow, Notice, Observation, Scenario, Settings, Visit};
 
 /// Captures, entries and faults start within this many cycles.
-const ACTIVE_CYCLES: f64 = 6.0;
+pub const ACTIVE_CYCLES: f64 = 6.0;
 /// The cycles left after that for faults to end and for timeouts and round trips, before any allowance for volume.
-const QUIET_CYCLES: f64 = 18.0;
+pub const QUIET_CYCLES: f64 = 18.0;
 /// The allowance for volume is the time in which the tightest bottleneck passes the data this many times.
 const VOLUME_FACTOR: f64 = 2.0;
 const MAX_CAPTURE_COUNT: usize = 80;
@@ -32,6 +33,8 @@ const LARGE_BACKLOG_COUNT: usize = 1500;
 /// In this share, the stations have a history of several retentions, and in half of those the hazards have a `max_history_s`.
 const HISTORY_PROBABILITY: f64 = 0.25;
 const HISTORY_S: std::ops::Range<f64> = 100_000.0..600_000.0;
+/// The share of the trials with [`Stressor::Claims`], unless it is the only stressor.
+const CLAIMS_PROBABILITY: f64 = 0.4;
 /// Exceeds the volume of the longest pass of a robot.
 const LARGE_ITEM_BYTES: u32 = 11_000_000;
 pub const AMPLE_STORAGE_BYTES: u64 = 1 << 38;
@@ -45,7 +48,15 @@ pub struct Trial {
 
 /// Draws a fleet with ordinary faults, and adds up to three of `stressors`.
 pub fn generate_trial(seed: u64, stressors: &[Stressor]) -> Trial {
-    let mut builder = Builder::new(seed);
+    let mut claims_random = ChaCha8Rng::seed_from_u64(seed);
+    claims_random.set_stream(2);
+    if Stressor::Claims.is_drawn(stressors, CLAIMS_PROBABILITY, &mut claims_random) {
+        return Trial {
+            seed,
+            scenario: generate_regional_fleet(Builder::new(seed, claims_random, 400..800), stressors),
+        };
+    }
+    let mut builder = Builder::new(seed, ChaCha8Rng::seed_from_u64(seed), 1000..2000);
     let has_ample_satellites = builder.random.random_bool(0.75);
     let has_ample_robots = builder.random.random_bool(0.6);
     let robots = builder.add_nodes(Role::Robot, 1..=4, has_ample_robots);
@@ -104,16 +115,15 @@ fn add_large_backlog(scenario: &mut Scenario, random: &mut ChaCha8Rng) -> f64 {
     LARGE_BACKLOG_COUNT as f64 * f64::from(first.size_bytes)
 }
 
-struct Builder {
-    random: ChaCha8Rng,
-    scenario: Scenario,
-    active_s: f64,
+pub struct Builder {
+    pub random: ChaCha8Rng,
+    pub scenario: Scenario,
+    pub active_s: f64,
 }
 
 impl Builder {
-    fn new(seed: u64) -> Self {
-        let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let cycle_s = f64::from(random.random_range(1000..2000));
+    fn new(seed: u64, mut random: ChaCha8Rng, cycles_s: std::ops::Range<i32>) -> Self {
+        let cycle_s = f64::from(random.random_range(cycles_s));
         let kinds = [("scan", 1.0, 200_000.0), ("hazard", 6.0, 20_000.0)].map(|(name, weight, half_life_s)| {
             Kind::new(name, weight, half_life_s).with_overrides(Some(name != "scan"), None)
         });
@@ -130,6 +140,7 @@ impl Builder {
                 cycle_s,
                 is_overloaded: false,
                 history_s: 0.0,
+                max_unheard_stations: 1,
                 model: ValueModel { resolution: RESOLUTION, kinds: kinds.into() },
             },
             nodes: Vec::new(),
@@ -143,11 +154,11 @@ impl Builder {
         Self { random, scenario, active_s: ACTIVE_CYCLES * cycle_s }
     }
 
-    fn choose_value<T: Copy>(&mut self, values: &[T]) -> T {
+    pub fn choose_value<T: Copy>(&mut self, values: &[T]) -> T {
         values[self.random.random_range(0..values.len())]
     }
 
-    fn add_nodes(&mut self, role: Role, counts: std::ops::RangeInclusive<usize>, is_ample: bool) -> Vec<NodeId> {
+    pub fn add_nodes(&mut self, role: Role, counts: std::ops::RangeInclusive<usize>, is_ample: bool) -> Vec<NodeId> {
         for index in 0..self.random.random_range(counts) {
             let storage_bytes =
                 if is_ample { AMPLE_STORAGE_BYTES } else { self.random.random_range(15_000_000..40_000_000) };
@@ -181,7 +192,7 @@ impl Builder {
     }
 
     /// Returns a contact of the pair in the first cycle.
-    fn generate_pass(&mut self, [node_a, node_b]: [NodeId; 2]) -> ContactRow {
+    pub fn generate_pass(&mut self, [node_a, node_b]: [NodeId; 2]) -> ContactRow {
         let start_s = self.random.random_range(0.0..self.scenario.settings.cycle_s).round();
         let has_robot = self.scenario.get_role(node_a) == Role::Robot;
         ContactRow {
@@ -206,6 +217,13 @@ impl Builder {
             let link = ContactRow { start_s: 0.0, end_s: duration_s, ..self.generate_pass(pair) };
             self.scenario.contacts.extend(self.random.random_bool(backbone_density).then_some(link));
         }
+        self.repeat_passes(passes, cycle_count);
+    }
+
+    /// Repeats `passes` in each of `cycle_count` cycles, which are the whole run.
+    pub fn repeat_passes(&mut self, passes: &[ContactRow], cycle_count: f64) {
+        let cycle_s = self.scenario.settings.cycle_s;
+        let duration_s = cycle_count * cycle_s;
         for offset_s in (0..cycle_count as u32).map(|cycle| f64::from(cycle) * cycle_s) {
             let shift_pass = |pass: &ContactRow| ContactRow {
                 start_s: pass.start_s + offset_s,
@@ -227,18 +245,7 @@ impl Builder {
             let is_large = index == 0 && random.random_bool(0.15);
             let size_bytes =
                 if is_large { LARGE_ITEM_BYTES } else { random.random_range(13.0..21.0_f64).exp2() as u32 };
-            let bounds = scenario.areas[random.random_range(0..scenario.areas.len())].bounds;
-            let lat = random.random_range(bounds.min().y..bounds.max().y);
-            let lon = random.random_range(bounds.min().x..bounds.max().x + bounds.width() / 4.0);
-            scenario.observations.push(Observation {
-                time_s: random.random_range(0.0..period_s),
-                robot,
-                kind: KindId(random.random_range(0..2)),
-                position: Position::from_degrees(lat, lon).expect("the areas have valid coordinates"),
-                radius_m: random.random_range(0.0..400.0),
-                importance: random.random_range(0.05..1.0),
-                size_bytes,
-            });
+            scenario.observations.push(generate_observation(&scenario.areas, robot, period_s, size_bytes, random));
             total_bytes += f64::from(size_bytes);
             if total_bytes >= target_bytes && !is_large {
                 break;
@@ -270,7 +277,29 @@ impl Builder {
     }
 }
 
+/// Returns a capture of either kind within `period_s` of the start, in or near one of `areas`.
+pub fn generate_observation(
+    areas: &[Area],
+    robot: NodeId,
+    period_s: f64,
+    size_bytes: u32,
+    random: &mut ChaCha8Rng,
+) -> Observation {
+    let bounds = areas[random.random_range(0..areas.len())].bounds;
+    let lat = random.random_range(bounds.min().y..bounds.max().y);
+    let lon = random.random_range(bounds.min().x..bounds.max().x + bounds.width() / 4.0);
+    Observation {
+        time_s: random.random_range(0.0..period_s),
+        robot,
+        kind: KindId(random.random_range(0..2)),
+        position: Position::from_degrees(lat, lon).expect("the areas have valid coordinates"),
+        radius_m: random.random_range(0.0..400.0),
+        importance: random.random_range(0.05..1.0),
+        size_bytes,
+    }
+}
+
 /// Returns each pair of one of `lower` and one of `higher` whose ids ascend.
-fn iter_pairs(lower: &[NodeId], higher: &[NodeId]) -> impl Iterator<Item = [NodeId; 2]> {
+pub fn iter_pairs(lower: &[NodeId], higher: &[NodeId]) -> impl Iterator<Item = [NodeId; 2]> {
     lower.iter().flat_map(move |low| higher.iter().map(|high| [*low, *high])).filter(|[low, high]| low < high)
 }

@@ -31,7 +31,7 @@ fn list_downlink_peers(scenario: &Scenario, satellite: NodeId) -> impl Iterator<
     })
 }
 
-fn has_permanent_fault(scenario: &Scenario, node: NodeId, is_selected: impl Fn(&Fault) -> bool) -> bool {
+pub fn has_permanent_fault(scenario: &Scenario, node: NodeId, is_selected: impl Fn(&Fault) -> bool) -> bool {
     scenario.faults.iter().any(|fault| fault.node == node && fault.end_s.is_none() && is_selected(fault))
 }
 
@@ -58,7 +58,7 @@ pub fn is_disabled(scenario: &Scenario, node: NodeId) -> bool {
     is_unreachable(scenario, node) || is_unwritable(scenario, node) || is_unreadable(scenario, node)
 }
 
-/// Returns whether two stations remain without `removed` and the disabled nodes, and every other node still
+/// Returns whether two stations of the first deployment remain without `removed` and the disabled nodes, and every other node still
 /// has a route to each of them that passes through no robot.
 pub fn can_spare_node(scenario: &Scenario, removed: NodeId) -> bool {
     let disabled: Vec<_> = scenario.iter_nodes().filter(|node| is_disabled(scenario, *node)).collect();
@@ -73,5 +73,6 @@ pub fn can_spare_node(scenario: &Scenario, removed: NodeId) -> bool {
         Role::Robot => scenario.contacts.iter().any(|row| row.has_node(node) && is_relay(row.get_peer(node))),
         Role::Satellite | Role::Station => components.equiv(node.index(), stations[0].index()),
     };
-    stations.len() >= 2 && scenario.iter_nodes().filter(|node| !is_dead(*node)).all(is_connected)
+    stations.iter().filter(|station| scenario.find_enrolment_s(**station) == 0.0).count() >= 2
+        && scenario.iter_nodes().filter(|node| !is_dead(*node)).all(is_connected)
 }

@@ -46,6 +46,17 @@ pub enum Stressor {
     LastingLinks,
     /// Robots share their satellites' downlinks: in a quarter of the trials, or in all if this is the only stressor
     Beams,
+    /// Up to 12 stations in separate regions, whose partitions hide deaths, wipes, enrolments and revocations: in two trials
+    /// of five, or in all if this is the only stressor
+    Claims,
+}
+
+impl Stressor {
+    /// Returns whether a trial has this stressor, which changes its fleet: always if it is the only one of `stressors`,
+    /// and otherwise with `probability`.
+    pub(super) fn is_drawn(self, stressors: &[Self], probability: f64, random: &mut impl Rng) -> bool {
+        stressors.contains(&self) && random.random_bool(if stressors.len() == 1 { 1.0 } else { probability })
+    }
 }
 
 /// Adds up to [`MAX_STRESSOR_COUNT`] of `stressors`, which start before `until_s`.
@@ -53,8 +64,9 @@ pub fn add_stressors(scenario: &mut Scenario, stressors: &[Stressor], until_s: f
     if stressors.is_empty() {
         return;
     }
-    // Beams are part of the fleet, which already has them.
-    let stressors = Vec::from_iter(stressors.iter().copied().filter(|stressor| *stressor != Stressor::Beams));
+    // These are part of the fleet, which already has them.
+    let stressors =
+        Vec::from_iter(stressors.iter().copied().filter(|it| ![Stressor::Beams, Stressor::Claims].contains(it)));
     let stressor_count = random.random_range(0..=MAX_STRESSOR_COUNT);
     let selected: Vec<_> = stressors.sample(random, stressor_count).copied().collect();
     let mut injector = Injector { scenario, until_s, random };
@@ -88,7 +100,7 @@ pub fn add_stressors(scenario: &mut Scenario, stressors: &[Stressor], until_s: f
             }
             Stressor::RestartsBetweenPasses => injector.add_restarts_between_passes(),
             Stressor::LastingLinks => injector.add_lasting_link(),
-            Stressor::Beams => {}
+            Stressor::Beams | Stressor::Claims => {}
         }
     }
     injector.add_final_visits();
@@ -96,7 +108,7 @@ pub fn add_stressors(scenario: &mut Scenario, stressors: &[Stressor], until_s: f
 }
 
 /// Returns a whole number of seconds of either sign, up to one of `limits_s`.
-fn choose_offset_s(limits_s: &[f64], random: &mut impl Rng) -> f64 {
+pub fn choose_offset_s(limits_s: &[f64], random: &mut impl Rng) -> f64 {
     let limit_s = limits_s[random.random_range(0..limits_s.len())];
     random.random_range(-limit_s..limit_s).round()
 }

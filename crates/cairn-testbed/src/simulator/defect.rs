@@ -17,6 +17,10 @@ pub enum Defect {
     ReverseSendOrder,
     /// Each `complete_through` is the time of the query.
     OverstateCompleteness,
+    /// No answer names an unheard station.
+    HideUnheardStations,
+    /// Stations claim with one unheard station more than the scenario allows.
+    ExceedMaxUnheard,
     /// A satellite never learns which of its cached payloads a station lacks.
     IgnoreMissingLists,
     /// A robot never learns which payloads to relay between stations.

@@ -1,7 +1,8 @@
 //! Runs a scenario on [`cairn_core::Node`]s in virtual time. `docs/simulator.md` describes the model and its limits.
 //!
 //! Summaries are charged without their footprints, which take about 8 bytes, and an intent has its area's cells without
-//! the margin. A fault that changes the plan or manifest reaches a running node at once, without any link.
+//! the margin. A fault that changes the plan or manifest reaches a running node at once, without any link,
+//! unless a `late_manifest` fault delays it.
 //!
 //! With `--wait-at-entries`, each robot keeps its intent until the pass after its entry, which tests `expected_gain`.
 //! In `report.json`, `progress.confirmed_share` is then the share of the expected gains of at least 0.1 of which half
@@ -52,7 +53,7 @@ use self::record_pool::RecordPool;
 use self::signer::TagSigner;
 use self::store::SimulatedStore;
 pub use self::summary::{NodeSummary, Traffic};
-use crate::run::{History, Report, Run, RunSettings, summarize_waits};
+use crate::run::{History, NodeRecorder, Report, Run, RunSettings, summarize_waits};
 use crate::scenario::Scenario;
 
 #[derive(Clone, Debug, Default)]
@@ -97,8 +98,10 @@ pub fn simulate_with_progress(
     let (policy, payload_scale) = (options.policy.to_string(), options.payload_scale.unwrap_or(1.0));
     let settings = RunSettings { policy, speed: 1.0, payload_scale, is_traced: options.is_traced };
     settings.check_payload_scale()?;
+    scenario.check_enrolments()?;
     let scaled = options.payload_scale.map(|_| settings.scale_scenario(scenario));
     let mut history = History::new(scenario, settings);
+    history.nodes.iter_mut().for_each(NodeRecorder::start_receipt_log);
     // Inside the pool, the scheduler's many short parallel sections need no handover from another thread.
     let nodes = rayon::scope(|_| -> Result<Vec<NodeSummary>> {
         let mut random = ChaCha8Rng::seed_from_u64(options.seed);
@@ -146,6 +149,7 @@ impl<'a> Environment<'a> {
         if options.hides_areas {
             fleet.areas = Default::default();
         }
+        fleet.max_unheard_stations += usize::from(options.defect == Some(Defect::ExceedMaxUnheard));
         let header_catalog = HeaderCatalog::new(scenario.nodes.len(), scenario.settings.get_duration_ms());
         Ok(Self {
             scenario,

@@ -37,6 +37,8 @@ pub struct NodeSummary {
     pub invariant_violations: Vec<(f64, &'static str)>,
     /// At the end of the run; `None` if the process was dead.
     pub status: Option<Status>,
+    /// Whether a station has claimed, without naming itself as unheard, since its disk was last new.
+    pub has_repaired_disk: bool,
     /// The observations that are whole and intact on its disk at the end.
     pub intact: RoaringBitmap,
     /// The observations, whole or partial, that are in the custody class on its disk at the end.

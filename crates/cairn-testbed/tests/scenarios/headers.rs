@@ -27,6 +27,7 @@ fn finish_history(mut builder: HistoryBuilder, headers: &[u32], period_s: std::o
         station: "north".into(),
         since_s: period_s.start,
         through_s: period_s.end,
+        unheard_stations: Vec::new(),
     };
     let answer = Answer { headers: headers.to_vec(), completeness: vec![stated], ..Answer::default() };
     builder.get_recorder(ROVER).record_answer(answer);
@@ -118,6 +119,7 @@ fn an_entry_is_cleared_if_recent_claims_of_every_kind_pass_and_no_older_hazard_i
             station: "south".into(),
             since_s: period_s.start,
             through_s: period_s.end,
+            unheard_stations: Vec::new(),
         };
         let completeness = kinds.iter().map(state_claim).collect();
         builder.get_recorder(ROVER).record_answer(Answer {

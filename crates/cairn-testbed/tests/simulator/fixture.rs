@@ -53,6 +53,7 @@ pub fn build_scenario(observation_count: u32, size_bytes: u32) -> Scenario {
             cycle_s: 1500.0,
             is_overloaded: false,
             history_s: 0.0,
+            max_unheard_stations: 1,
             model: ValueModel { resolution: RESOLUTION, kinds },
         },
         nodes: ["scout", "rover", "satellite", "north", "south"].into_iter().zip(roles).map(to_node).collect(),

@@ -29,7 +29,10 @@ const ENDLESS_STRESSORS: [Stressor; 3] =
 #[test]
 fn forty_seeds_with_stressors_have_no_violation() {
     let stressors = Stressor::value_variants().iter().copied().filter(|stressor| !ENDLESS_STRESSORS.contains(stressor));
-    assert_eq!(search_seeds(0..40, &Vec::from_iter(stressors.filter(|stressor| *stressor != Stressor::Beams))), []);
+    assert_eq!(
+        search_seeds(0..40, &Vec::from_iter(stressors.filter(|it| ![Stressor::Beams, Stressor::Claims].contains(it)))),
+        []
+    );
 }
 
 #[test]
@@ -104,9 +107,9 @@ fn sole_copy_at_a_station_survives_at_any_run_seed() {
 }
 
 #[test]
-fn trials_include_all_fifteen_faults() {
+fn trials_include_all_seventeen_faults() {
     let faults = (0..100).flat_map(|seed| generate_trial(seed, Stressor::value_variants()).scenario.faults);
-    assert_eq!(faults.map(|fault| discriminant(&fault.kind)).collect::<HashSet<_>>().len(), 15);
+    assert_eq!(faults.map(|fault| discriminant(&fault.kind)).collect::<HashSet<_>>().len(), 17);
 }
 
 #[test]

@@ -56,6 +56,7 @@ pub fn build_scenario(robot_count: usize, satellite_count: usize, station_count:
             cycle_s: CYCLE_S,
             is_overloaded: false,
             history_s: 0.0,
+            max_unheard_stations: 1,
             model,
         },
         nodes: nodes.collect(),

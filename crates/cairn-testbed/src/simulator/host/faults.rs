@@ -31,6 +31,8 @@ pub struct FaultState<'a> {
     /// Whether the current process has received a message.
     pub has_heard_peer: bool,
     pub has_crashes: bool,
+    /// Whether the station has yet to name itself as unheard after its latest rollback.
+    has_unnoticed_rollback: bool,
 }
 
 impl<'a> FaultState<'a> {
@@ -48,6 +50,7 @@ impl<'a> FaultState<'a> {
             started_s: 0.0,
             has_heard_peer: false,
             has_crashes,
+            has_unnoticed_rollback: false,
         }
     }
 }
@@ -75,8 +78,12 @@ impl Host<'_> {
             (self.faults.has_heard_peer, self.checked_receipts) = Default::default();
         }
         match fault.kind {
-            FaultKind::Wipe => self.store = self.environment.create_store(self.id),
+            FaultKind::Wipe => {
+                self.store = self.environment.create_store(self.id);
+                self.summary.has_repaired_disk = false;
+            }
             FaultKind::Rollback { .. } => {
+                self.faults.has_unnoticed_rollback = true;
                 self.store = self.faults.snapshots.remove(&fault_index).expect("a snapshot precedes its rollback");
                 // It can undo an earlier loss. The record is dated after the fault, which would otherwise erase it.
                 for index in self.store.list_intact().iter().filter(|_| self.role == Role::Station) {
@@ -97,24 +104,34 @@ impl Host<'_> {
         self.apply_active_faults();
     }
 
+    /// Records when a station notices a rollback, and whether it has replaced the headers of a new disk.
+    pub(super) fn observe_losses(&mut self) {
+        let is_pending = self.faults.has_unnoticed_rollback || !self.summary.has_repaired_disk;
+        let Some(node) = self.node.as_ref().filter(|_| self.role == Role::Station && is_pending) else { return };
+        let status = node.get_status();
+        if !status.unheard_stations.contains(&self.id) {
+            self.summary.has_repaired_disk |= status.complete_through.is_some();
+        } else if std::mem::take(&mut self.faults.has_unnoticed_rollback) {
+            self.recorder.record_noticed_rollback(self.now_s);
+        }
+    }
+
     /// Sets the clock, the disk, the manifest and the plan, and starts or resumes the process unless a fault stops it.
     /// Faults may overlap.
     pub(super) fn apply_active_faults(&mut self) {
         let now_s = self.now_s;
         let is_active = |fault: &Fault| fault.get_period().contains(&now_s);
         let active: Vec<Fault> = self.faults.faults.iter().map(|fault| **fault).filter(is_active).collect();
-        let get_offset_s =
-            |fault: &Fault| if let FaultKind::ClockSkew { offset_s } = fault.kind { offset_s } else { 0.0 };
         self.faults.is_stopped = active.iter().any(|fault| fault.node == self.id && fault.stops_node());
         self.faults.has_read_errors = active.iter().any(|fault| fault.kind == FaultKind::ReadError);
-        self.faults.clock_offset_s = active.iter().map(get_offset_s).sum();
+        self.faults.clock_offset_s = active.iter().map(Fault::get_clock_offset_s).sum();
         self.update_clock();
         self.faults.disk_limits.retain(|(fault, _)| is_active(fault));
         self.store.set_disk_bytes(self.faults.disk_limits.iter().map(|(_, bytes)| *bytes).min().unwrap_or(u64::MAX));
         if !self.is_running() {
             return;
         }
-        let changed_fleet = self.view.update_fleet(self.environment, &active);
+        let changed_fleet = self.view.update_fleet(self.environment, self.id, &active, now_s);
         self.store.set_kind_count(self.view.get_fleet().model.kinds.len());
         if let Some(fleet) = changed_fleet {
             self.pass_event(Event::FleetChanged { fleet });

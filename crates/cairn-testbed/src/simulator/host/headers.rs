@@ -276,7 +276,10 @@ impl<'a> Host<'a> {
         let is_overstated = self.environment.options.defect == Some(Defect::OverstateCompleteness);
         let statements = (0..).zip(&model.kinds).filter(|(_, kind)| kind.is_distinct).filter_map(|(index, kind)| {
             let found = marks.find_completeness(KindId(index), kind.find_needed_since(None, self.clock))?;
+            let basis = found.basis.filter(|_| !self.has_defect(Defect::HideUnheardStations));
+            let unheard = basis.iter().flat_map(|basis| &basis.unheard_stations);
             Some(StatedCompleteness {
+                unheard_stations: unheard.map(|index| scenario.get_name(NodeId(*index as u16)).to_owned()).collect(),
                 kind: kind.name.clone(),
                 station: scenario.get_name(found.station).to_owned(),
                 since_s: to_seconds(found.since),

@@ -14,7 +14,14 @@ impl Host<'_> {
                 self.record_violation("I7: a receipt was signed before any message from a peer");
             }
             let added = aliases.difference(&self.checked_receipts);
-            if added.len() > self.store.iter_whole(&added).count() as u64 {
+            let (scenario, mut whole_count) = (self.environment.scenario, 0);
+            for observation in self.store.iter_whole(&added) {
+                whole_count += 1;
+                if scenario.settings.model.is_distinct(Some(scenario.observations[observation as usize].kind)) {
+                    self.recorder.record_receipt(self.now_s, observation);
+                }
+            }
+            if added.len() > whole_count {
                 self.record_violation("I2: a receipt lists a payload that is not synced");
             }
             self.checked_receipts.insert_all(&added);

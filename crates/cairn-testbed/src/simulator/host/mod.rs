@@ -274,6 +274,7 @@ impl<'a> Host<'a> {
         if self.tick_s <= self.now_s {
             self.scrub_if_due();
             self.pass_event(Event::Tick);
+            self.observe_losses();
             self.probe_groups();
             self.schedule_tick();
         }

@@ -14,14 +14,16 @@ pub struct OperatorView {
     /// The faults from which `fleet` was built.
     manifest_faults: Vec<Fault>,
     plan: Arc<ContactPlan>,
-    /// The shift with which `plan` was built.
+    /// The shift and the size of the fleet with which `plan` was built.
     plan_offset_ms: i64,
+    plan_node_count: usize,
 }
 
 impl OperatorView {
     pub fn new(environment: &Environment, node: NodeId) -> Self {
-        let plan = build_plan(environment, node, 0);
-        Self { fleet: environment.fleet.clone(), manifest_faults: Vec::new(), plan, plan_offset_ms: 0 }
+        let (fleet, plan_node_count) = (environment.fleet.clone(), environment.fleet.nodes.len());
+        let plan = build_plan(environment, node, 0, plan_node_count);
+        Self { fleet, manifest_faults: Vec::new(), plan, plan_offset_ms: 0, plan_node_count }
     }
 
     pub fn get_fleet(&self) -> &Arc<Fleet> {
@@ -32,21 +34,42 @@ impl OperatorView {
         &self.plan
     }
 
-    /// Returns the manifest under the `active` faults, if it differs from the previous one.
-    pub fn update_fleet(&mut self, environment: &Environment, active: &[Fault]) -> Option<Arc<Fleet>> {
-        let mut faults = active.to_vec();
-        faults.retain(|fault| fault.is_fleet_wide() || fault.kind == FaultKind::OldManifest);
-        if faults == self.manifest_faults {
+    /// Returns the manifest of `node` under the faults that are `active` at `now_s`, if it differs from the previous one.
+    pub fn update_fleet(
+        &mut self,
+        environment: &Environment,
+        node: NodeId,
+        active: &[Fault],
+        now_s: f64,
+    ) -> Option<Arc<Fleet>> {
+        let scenario = environment.scenario;
+        let delays = active.iter().filter(|fault| fault.kind == FaultKind::LateManifest);
+        let signed_s = delays.map(|fault| fault.start_s).fold(now_s, f64::min).max(scenario.find_enrolment_s(node));
+        let station_changes =
+            scenario.faults.iter().filter(|it| scenario.changes_stations(it) && it.get_period().contains(&signed_s));
+        let other_changes = active.iter().filter(|fault| {
+            (fault.is_fleet_wide() || fault.kind == FaultKind::OldManifest) && !scenario.changes_stations(fault)
+        });
+        let faults = Vec::from_iter(station_changes.chain(other_changes).copied());
+        let manifest_number = scenario.compute_manifest_number(signed_s);
+        if faults == self.manifest_faults && manifest_number == self.fleet.manifest_number {
             return None;
         }
-        let (settings, mut fleet) = (&environment.scenario.settings, Fleet::clone(&environment.fleet));
+        let (settings, mut fleet) = (&scenario.settings, Fleet { manifest_number, ..Fleet::clone(&environment.fleet) });
+        let mut node_count = fleet.nodes.len();
         for fault in &faults {
             match fault.kind {
                 FaultKind::Retract { age_s } => {
                     let period = settings.to_timestamp(fault.start_s - age_s)..settings.to_timestamp(fault.start_s);
                     fleet.retractions.periods.push((fault.node, period));
                 }
-                FaultKind::Revoke => fleet.nodes[fault.node.index()].is_revoked = true,
+                FaultKind::Revoke => {
+                    fleet.nodes[fault.node.index()].is_revoked = true;
+                    let number =
+                        scenario.changes_stations(fault).then(|| scenario.compute_manifest_number(fault.start_s));
+                    fleet.retractions.revocation_numbers.extend(number.map(|number| (fault.node, number)));
+                }
+                FaultKind::Unenrolled => node_count = node_count.min(fault.node.index()),
                 _ => {
                     let areas = &environment.fleet.areas;
                     fleet.areas = areas[..areas.len() / 2].iter().cloned().collect();
@@ -54,6 +77,9 @@ impl OperatorView {
                 }
             }
         }
+        fleet.nodes.truncate(node_count);
+        fleet.later_stations.retain(|station| station.index() < node_count);
+        fleet.retractions.revocation_numbers.retain(|station, _| station.index() < node_count);
         self.manifest_faults = faults;
         self.fleet = Arc::new(fleet);
         Some(self.fleet.clone())
@@ -70,30 +96,31 @@ impl OperatorView {
             FaultKind::PlanShift { offset_s } => (offset_s * 1000.0) as i64,
             _ => 0,
         };
-        let offset_ms = active.iter().map(get_offset_ms).sum();
-        if offset_ms == self.plan_offset_ms {
+        let (offset_ms, node_count) = (active.iter().map(get_offset_ms).sum(), self.fleet.nodes.len());
+        if (offset_ms, node_count) == (self.plan_offset_ms, self.plan_node_count) {
             return None;
         }
-        self.plan_offset_ms = offset_ms;
-        self.plan = build_plan(environment, node, offset_ms);
+        (self.plan_offset_ms, self.plan_node_count) = (offset_ms, node_count);
+        self.plan = build_plan(environment, node, offset_ms, node_count);
         Some(self.plan.clone())
     }
 }
 
-/// As in a deployed fleet, only stations get the whole plan.
-fn build_plan(environment: &Environment, node: NodeId, offset_ms: i64) -> Arc<ContactPlan> {
+/// As in a deployed fleet, only stations get the whole plan. It has the contacts among the first `node_count` nodes.
+fn build_plan(environment: &Environment, node: NodeId, offset_ms: i64, node_count: usize) -> Arc<ContactPlan> {
     let plan = &environment.plan;
     let shift_contact = |contact: &Contact| Contact {
         start_at: contact.start_at.saturating_add(offset_ms),
         end_at: contact.end_at.saturating_add(offset_ms),
         ..*contact
     };
-    let contacts = match environment.scenario.get_role(node) {
-        Role::Station if offset_ms == 0 => return plan.clone(),
+    let mut contacts: Vec<_> = match environment.scenario.get_role(node) {
+        Role::Station if offset_ms == 0 && node_count == environment.fleet.nodes.len() => return plan.clone(),
         Role::Station => plan.contacts().iter().map(shift_contact).collect(),
         Role::Robot | Role::Satellite => {
             plan.iter_contacts(node, Timestamp::MIN, Timestamp::MAX).map(shift_contact).collect()
         }
     };
+    contacts.retain(|contact| contact.node_a.max(contact.node_b).index() < node_count);
     Arc::new(plan.replace_contacts(contacts))
 }
