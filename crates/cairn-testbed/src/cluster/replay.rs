@@ -384,6 +384,7 @@ fn replay_node(index: &FleetIndex, recorder: &mut NodeRecorder, node: NodeId, lo
     }
     log.contents.iter().for_each(|observation| replay.confirm_write(*observation, f64::INFINITY));
 
+    recorder.omit_forecasts();
     recorder.record_final_contents(log.contents.iter().copied());
     log.puts.iter().for_each(|(observation, status)| recorder.record_put(*observation, *status));
     log.answers.values().for_each(|answer| recorder.record_answer(answer.clone()));

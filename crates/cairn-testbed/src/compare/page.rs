@@ -15,8 +15,10 @@ pub(super) const GENERATOR_TAG: &str = r#"<meta name="generator" content="cairn 
 
 const RUN_COLOURS: [u32; 7] = [0x0072b2, 0x999999, 0xd55e00, 0x009e73, 0xcc79a7, 0xe69f00, 0x56b4e9];
 /// Indexed by [`Cause`].
-const CAUSE_COLOURS: [u32; Cause::ALL.len()] =
-    [0x555555, 0x8c564b, 0x6a3d9a, 0xcab2d6, 0xe31a1c, 0xfdbf6f, 0xa6cee3, 0xff7f00, 0x1f78b4, 0x33a02c, 0xf781bf];
+const CAUSE_COLOURS: [u32; Cause::ALL.len()] = [
+    0x555555, 0x8c564b, 0x6a3d9a, 0xcab2d6, 0xe31a1c, 0xfdbf6f, 0xa6cee3, 0xff7f00, 0xb2df8a, 0x1f78b4, 0x33a02c,
+    0xf781bf,
+];
 const CEILINGS: [(&str, u32); 2] = [("ceiling set by the schedule", 0x111111), ("ceiling with link volumes", 0xe69f00)];
 
 /// A label and a key of `report.json`.

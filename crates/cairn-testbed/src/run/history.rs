@@ -326,8 +326,13 @@ impl NodeRecorder {
         }
     }
 
+    /// States that the driver does not call [`Self::record_forecast`], so that the analysis blames no forecast.
+    pub fn omit_forecasts(&mut self) {
+        self.forecasts.clear();
+    }
+
     /// Records the region and probability of each target of a forecast that this robot published, in time order.
-    /// Optional: without it, only a declared intent counts as predicted demand.
+    /// A driver that cannot see forecasts must call [`Self::omit_forecasts`].
     pub fn record_forecast(&mut self, scenario: &Scenario, time_s: f64, targets: &[EncodedTarget]) {
         let total_probability = targets.iter().map(|target| target.probability).sum::<f32>().max(f32::MIN_POSITIVE);
         for (visit, shares) in &mut self.forecasts {

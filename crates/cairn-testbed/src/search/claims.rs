@@ -66,11 +66,13 @@ fn count_possibly_unheard(scenario: &Scenario, simulation: &Simulation) -> usize
     }
     let has_unrepaired_loss = |station: NodeId| {
         let summary = &simulation.nodes[station.index()];
-        // Unlike a new disk, these losses can come to light at any later time.
-        let is_latent =
-            |fault: &Fault| fault.get_damaged_count() > 0 || matches!(fault.kind, FaultKind::Rollback { .. });
+        let has_fault =
+            |is_selected: fn(FaultKind) -> bool| iter_faults(scenario, station).any(|it| is_selected(it.kind));
+        // The first disk of a later station has lost nothing. A rollback can come to light at any time.
+        let had_new_disk = scenario.find_enrolment_s(station) == 0.0 || has_fault(|kind| kind == FaultKind::Wipe);
         summary.status.as_ref().is_some_and(|status| status.unheard_stations.contains(&station))
-            && (!summary.has_repaired_disk || iter_faults(scenario, station).any(is_latent))
+            && ((had_new_disk && !summary.has_repaired_disk)
+                || has_fault(|kind| matches!(kind, FaultKind::Rollback { .. })))
     };
     scenario.iter_role(Role::Station).filter(|it| is_disabled(scenario, *it) || has_unrepaired_loss(*it)).count()
 }

@@ -85,6 +85,21 @@ fn causes_at_a_station_depend_on_the_demand_that_could_reach_it() {
 }
 
 #[test]
+fn run_without_recorded_forecasts_blames_no_forecast() {
+    for (edit, holder, expected) in [
+        (NO_INTENT, RELAY, Cause::ForecastUnknown),
+        (EARLY_PASS, NORTH, Cause::ForecastUnknown),
+        (EARLY_INTENT, RELAY, Cause::DownlinkFull),
+    ] {
+        let mut builder = HistoryBuilder::new(&[edit]);
+        builder.get_recorder(ROVER).omit_forecasts();
+        builder.put_observation(1);
+        builder.store_observation(350.0, holder, 1);
+        assert_missed(builder.finish_with_answer(&[0]), &[(expected, 1.0 / 6.0)]);
+    }
+}
+
+#[test]
 fn causes_on_the_last_hop() {
     let copies = &[(RELAY, 150.0..NEVER), (NORTH, 350.0..NEVER)];
     check_cause(&[NO_INTENT], 0.0, copies, Cause::DemandNotPredicted);

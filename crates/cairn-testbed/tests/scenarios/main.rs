@@ -3,6 +3,7 @@
 mod analysis;
 mod assessment;
 mod beams;
+mod claims;
 mod figures;
 mod fixture;
 mod headers;

@@ -65,9 +65,8 @@ fn multicasts_stay_within_the_volume_of_a_pass() {
     assert!(violation.is_none(), "a pass exceeds its volume: {violation:?}");
 }
 
-/// The reported route leaves station-2 at 12,593 s, but its copy was wiped at 5,172 s.
+/// A route could leave station-2 at 12,593 s, but its copy is wiped at 5,172 s.
 #[test]
-#[should_panic(expected = "the checker reports a route")]
 fn checker_reports_no_route_from_a_wiped_copy() {
     let violation = find_violation("wiped-holders", ROUTED_LOSS_RULE);
     assert!(violation.is_none(), "the checker reports a route: {violation:?}");

@@ -234,6 +234,10 @@ impl ResidualCapacity {
                         end_ms = end_ms.min(slow.start);
                     }
                 }
+                assert!(
+                    start_ms < end_ms && share > 0.0,
+                    "the piece {start_ms}..{end_ms} of share {share} has no air time"
+                );
                 pieces.push(Piece { period: start_ms..end_ms, share });
                 start_ms = end_ms;
             }

@@ -11,7 +11,8 @@ use cairn_model::fleet::NodeId;
 use rustc_hash::FxHashMap;
 
 use super::capacity::{Request, ResidualCapacity};
-use crate::run::{StoredCopy, Time};
+use crate::check::deadline::Schedule;
+use crate::run::{CopyState, StoredCopy, Time};
 
 const MAX_CACHED_COUNT: usize = 4096;
 
@@ -92,8 +93,12 @@ impl Router {
         }
         let mut routes = Routes { stays: Vec::new(), first_stays: vec![None; node_count] };
         for copy in holders.filter(|copy| copy.is_held_at(Time(period.start as u32))) {
-            // A holder that deleted its copy could have kept it for as long as it had room.
-            let end_ms = self.find_change(capacity, request, copy.node, i64::from(copy.removed.0)..period.end, true);
+            // A holder could have kept its copy for as long as it had room, unless a fault destroyed it.
+            let (removed_ms, has_faults) = (i64::from(copy.removed.0), matches!(request.schedule, Schedule::Working));
+            let end_ms = match copy.state {
+                CopyState::Lost if has_faults => removed_ms.min(period.end),
+                _ => self.find_change(capacity, request, copy.node, removed_ms..period.end, true),
+            };
             routes.stays.push(Stay { node: copy.node, period: period.start..end_ms, hop: None });
         }
         let mut frontier: BinaryHeap<_> = (0..routes.stays.len()).map(|index| Reverse((period.start, index))).collect();

@@ -12,12 +12,14 @@
 //! | `demand_not_predicted` | Was at a station in time or on a node that passed the robot, but the robot's demand did not list the area. |
 //! | `not_staged_unlikely`, `downlink_full_unlikely` | As the next two, but the demand listed the area as unlikely. |
 //! | `not_staged` | Was at a station that knew in time that the area was likely, and was not loaded. A thin station uplink shows here. |
+//! | `forecast_unknown` | Was at a station in time or on a node that passed the robot, before the robot declared the area. Only a cluster run has this cause. |
 //! | `downlink_full` | Was on a node that passed the robot while the area was likely, and was not sent. |
 //! | `evicted` | Had been on the robot, and was deleted or lost before the entry. |
 //! | `query_failed` | Was on the robot, but the query failed or left it out. |
 //!
 //! An area is *likely* once the robot has declared its intent, or when it has at least a fifth of the total probability
-//! in the robot's demand. A cluster run does not record demands, so there only a declared intent counts as predicted.
+//! in the robot's demand. A cluster run does not record demands, so it cannot tell which of the five causes before
+//! `downlink_full` applied to an area that was not yet declared.
 
 use std::fmt;
 use std::ops::Range;
@@ -49,13 +51,14 @@ pub enum Cause {
     NotStagedUnlikely,
     DownlinkFullUnlikely,
     NotStaged,
+    ForecastUnknown,
     DownlinkFull,
     Evicted,
     QueryFailed,
 }
 
 impl Cause {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::NoRoute,
         Self::PutRefused,
         Self::NotUploaded,
@@ -64,6 +67,7 @@ impl Cause {
         Self::NotStagedUnlikely,
         Self::DownlinkFullUnlikely,
         Self::NotStaged,
+        Self::ForecastUnknown,
         Self::DownlinkFull,
         Self::Evicted,
         Self::QueryFailed,
@@ -81,6 +85,7 @@ impl fmt::Display for Cause {
             Self::NotStagedUnlikely => "not staged (unlikely area)",
             Self::DownlinkFullUnlikely => "downlink full (unlikely area)",
             Self::NotStaged => "not staged",
+            Self::ForecastUnknown => "not delivered (undeclared area, forecast unknown)",
             Self::DownlinkFull => "downlink full",
             Self::Evicted => "evicted",
             Self::QueryFailed => "query failed",
@@ -91,6 +96,8 @@ impl fmt::Display for Cause {
 /// What a robot's demand said about the area that it later entered.
 #[derive(Clone, Copy)]
 enum Prediction {
+    /// The run does not record demands.
+    Unknown,
     Absent,
     Unlikely,
     Likely,
@@ -139,13 +146,15 @@ impl<'a> CauseIndex<'a> {
 
     pub fn prepare_entry(&'a self, entry: &Entry<'_>, departures: &'a LatestDepartures) -> EntryCauses<'a> {
         let (robot, entered) = (entry.visit.robot, Time::from_seconds(entry.time_s));
-        let forecasts = self.recorders[robot.index()].forecasts.get(&entry.visit_index).map_or(&[][..], Vec::as_slice);
+        let forecasts = self.recorders[robot.index()].forecasts.get(&entry.visit_index);
         let find_prediction = |time: Time| {
             let is_declared = entry.visit.notice.is_some_and(|notice| notice.declared_s < time.to_seconds());
-            match forecasts[..forecasts.partition_point(|(issued, _)| *issued < time)].last() {
+            match forecasts.map(|forecasts| forecasts[..forecasts.partition_point(|(issued, _)| *issued < time)].last())
+            {
                 _ if is_declared => Prediction::Likely,
-                Some((_, share)) if *share >= MIN_LIKELY_SHARE => Prediction::Likely,
-                Some((_, share)) if *share > 0.0 => Prediction::Unlikely,
+                None => Prediction::Unknown,
+                Some(Some((_, share))) if *share >= MIN_LIKELY_SHARE => Prediction::Likely,
+                Some(Some((_, share))) if *share > 0.0 => Prediction::Unlikely,
                 _ => Prediction::Absent,
             }
         };
@@ -187,6 +196,7 @@ impl EntryCauses<'_> {
             (true, Prediction::Likely) => Cause::NotStaged,
             (true, Prediction::Unlikely) => Cause::NotStagedUnlikely,
             (true, Prediction::Absent) => Cause::DemandNotPredicted,
+            (true, Prediction::Unknown) => Cause::ForecastUnknown,
             (false, _) if carried.iter().any(is_uploaded) => Cause::NotAtStation,
             (false, _) => Cause::NotUploaded,
         };
@@ -201,6 +211,7 @@ impl EntryCauses<'_> {
             Prediction::Likely => Cause::DownlinkFull,
             Prediction::Unlikely => Cause::DownlinkFullUnlikely,
             Prediction::Absent => Cause::DemandNotPredicted,
+            Prediction::Unknown => Cause::ForecastUnknown,
         });
         causes.max()
     }

@@ -63,11 +63,17 @@ impl OperatorView {
                     let period = settings.to_timestamp(fault.start_s - age_s)..settings.to_timestamp(fault.start_s);
                     fleet.retractions.periods.push((fault.node, period));
                 }
+                FaultKind::Revoke if scenario.find_enrolment_s(fault.node) > signed_s => {}
                 FaultKind::Revoke => {
                     fleet.nodes[fault.node.index()].is_revoked = true;
-                    let number =
-                        scenario.changes_stations(fault).then(|| scenario.compute_manifest_number(fault.start_s));
-                    fleet.retractions.revocation_numbers.extend(number.map(|number| (fault.node, number)));
+                    if scenario.changes_stations(fault) {
+                        let number = scenario.compute_manifest_number(fault.start_s);
+                        fleet.retractions.revocation_numbers.insert(fault.node, number);
+                        fleet
+                            .retractions
+                            .periods
+                            .push((fault.node, settings.to_timestamp(fault.start_s)..Timestamp::MAX));
+                    }
                 }
                 FaultKind::Unenrolled => node_count = node_count.min(fault.node.index()),
                 _ => {
@@ -79,7 +85,6 @@ impl OperatorView {
         }
         fleet.nodes.truncate(node_count);
         fleet.later_stations.retain(|station| station.index() < node_count);
-        fleet.retractions.revocation_numbers.retain(|station, _| station.index() < node_count);
         self.manifest_faults = faults;
         self.fleet = Arc::new(fleet);
         Some(self.fleet.clone())
