@@ -65,7 +65,7 @@ fn multicasts_stay_within_the_volume_of_a_pass() {
     assert!(violation.is_none(), "a pass exceeds its volume: {violation:?}");
 }
 
-/// A route could leave station-2 at 12,593 s, but its copy is wiped at 5,172 s.
+/// A route could reach station-2 at 3,596 s and leave it at 12,593 s, but that station is wiped at 5,172 s.
 #[test]
 fn checker_reports_no_route_from_a_wiped_copy() {
     let violation = find_violation("wiped-holders", ROUTED_LOSS_RULE);

@@ -21,7 +21,7 @@ use cairn_model::storage::get_capacity_bytes;
 use crate::check::FIRST_PAYLOAD_LIMIT_S;
 use crate::check::deadline::Schedule;
 use crate::run::{Load, OFFERED_SHARE, PAYLOAD_SHARE, Time, get_load_interval_ms};
-use crate::scenario::{Availability, ContactRow, Scenario};
+use crate::scenario::{Availability, ContactRow, Fault, Scenario};
 
 /// Nodes send a payload in ranges if it exceeds this share of a contact's volume.
 const MIN_RANGED_SHARE: f64 = 1.0 / 8.0;
@@ -116,6 +116,8 @@ struct Store {
     peak_bytes: i64,
     /// By interval. Empty until the first reservation.
     reserved_bytes: Vec<i64>,
+    /// Its node's wipes and rollbacks.
+    erasures: Vec<Fault>,
 }
 
 pub struct ResidualCapacity {
@@ -139,11 +141,12 @@ fn to_ms(time_s: f64) -> i64 {
 impl ResidualCapacity {
     pub fn new(scenario: &Scenario, availability: &Availability<'_>, loads: &[Load]) -> Self {
         let interval_ms = i64::from(get_load_interval_ms(&scenario.settings));
-        let stores = scenario.nodes.iter().map(|node| Store {
+        let stores = scenario.iter_nodes().zip(&scenario.nodes).map(|(id, node)| Store {
             capacity_bytes: get_capacity_bytes(node.storage_bytes).min(i64::MAX as u64 / 2) as i64,
             changes: Vec::new(),
             peak_bytes: 0,
             reserved_bytes: Vec::new(),
+            erasures: availability.get_faults(id).iter().filter(|fault| fault.erases_writes()).map(|it| **it).collect(),
         });
         let mut capacity = Self {
             interval_ms,
@@ -402,6 +405,14 @@ impl ResidualCapacity {
         store.reserved_bytes.resize(self.interval_count, 0);
         store.reserved_bytes[intervals].iter_mut().for_each(|bytes| *bytes += request.footprint_bytes);
         store.peak_bytes += request.footprint_bytes;
+    }
+
+    /// Returns when a wipe or rollback erases what `node` stores at `stored_ms`: never under the published schedule.
+    pub fn find_erasure_ms(&self, node: NodeId, request: &Request, stored_ms: i64) -> i64 {
+        let erasures =
+            self.stores[node.index()].erasures.iter().filter(|_| matches!(request.schedule, Schedule::Working));
+        let erasures = erasures.filter(|fault| fault.can_destroy(stored_ms as f64 / 1000.0, 0.0));
+        erasures.map(|fault| to_ms(fault.start_s)).min().unwrap_or(i64::MAX)
     }
 
     /// Returns whether `node` has room for `request` at all times, whichever loads count.

@@ -1,6 +1,7 @@
 //! Earliest arrivals over [`ResidualCapacity`].
 //!
-//! It is Dijkstra's algorithm on *stays*: a node has the observation from an arrival until its store has no room for it.
+//! It is Dijkstra's algorithm on *stays*: a node has the observation from an arrival until its store has no room for it,
+//! or a fault destroys it.
 //! A node can have several stays, so a route that avoids a full period is found too. A hop uses one contact, or, in ranges, successive contacts of one pair.
 
 use std::cmp::Reverse;
@@ -94,11 +95,16 @@ impl Router {
         let mut routes = Routes { stays: Vec::new(), first_stays: vec![None; node_count] };
         for copy in holders.filter(|copy| copy.is_held_at(Time(period.start as u32))) {
             // A holder could have kept its copy for as long as it had room, unless a fault destroyed it.
-            let (removed_ms, has_faults) = (i64::from(copy.removed.0), matches!(request.schedule, Schedule::Working));
-            let end_ms = match copy.state {
-                CopyState::Lost if has_faults => removed_ms.min(period.end),
-                _ => self.find_change(capacity, request, copy.node, removed_ms..period.end, true),
+            let removed_ms = i64::from(copy.removed.0);
+            let is_destroyed = copy.state == CopyState::Lost && matches!(request.schedule, Schedule::Working);
+            let lost_ms = if is_destroyed {
+                removed_ms
+            } else {
+                capacity.find_erasure_ms(copy.node, request, copy.stored.0.into())
             };
+            let end_ms = self
+                .find_change(capacity, request, copy.node, removed_ms..period.end, true)
+                .min(lost_ms.max(removed_ms));
             routes.stays.push(Stay { node: copy.node, period: period.start..end_ms, hop: None });
         }
         let mut frontier: BinaryHeap<_> = (0..routes.stays.len()).map(|index| Reverse((period.start, index))).collect();
@@ -124,6 +130,7 @@ impl Router {
                         break;
                     };
                     let end_ms = self.find_change(capacity, request, node, start_ms..period.end, true);
+                    let end_ms = end_ms.min(capacity.find_erasure_ms(node, request, arrival_ms));
                     if arrival_ms <= end_ms && arrival_ms < settled_from[node.index()] {
                         frontier.push(Reverse((arrival_ms, routes.stays.len())));
                         let hop = Some(Hop { previous, link_index, start_ms });
