@@ -76,6 +76,23 @@ fn overdue_observation_that_ends_without_a_copy_is_reported_as_lost_and_not_as_l
 }
 
 #[test]
+fn deletion_of_a_last_copy_is_a_violation_only_after_news_of_the_loss_could_arrive() {
+    // News of a wipe at 380 s reaches `relay` at 390 s, and `rover` at 600 s. That of one at 650 s reaches neither.
+    for (wiped_s, expected) in [(380, true), (650, false)] {
+        let wipes = ["north", "south"].map(|node| format!("{wiped_s},{},wipe,{node},,\n", wiped_s + 10)).concat();
+        let mut builder = build_history(&[add_fault(&wipes)]);
+        builder.send_observation(601.0, RELAY_ROVER, RELAY, 0);
+        for (time_s, node) in [(310.0, SCOUT), (605.0, RELAY), (660.0, ROVER)] {
+            builder.delete_observation(time_s, node, 0);
+        }
+        builder.contents.iter_mut().for_each(Vec::clear);
+        let (scenario, run) = builder.finish_with_answer(&[]);
+        let verdicts = check_run(&scenario, &run);
+        assert_eq!(verdicts.count_violations().contains_key(ROUTED_LOSS_RULE), expected, "{verdicts}");
+    }
+}
+
+#[test]
 fn overloaded_scenario_waives_only_rule_a() {
     let overloaded = ("scenario.toml", "cycle_s = 500", "cycle_s = 500\nis_overloaded = true");
     assert_eq!(count_late(build_history(&[overloaded]), 4000.0), [0, 1]);

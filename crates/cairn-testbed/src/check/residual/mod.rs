@@ -15,7 +15,7 @@ use self::routes::{Router, Routes};
 use super::deadline::Schedule;
 use super::verdict::MAX_ROUTED_VIOLATION_COUNT;
 use super::{Input, ROUTED_LOSS_RULE, Verdict};
-use crate::run::{Load, Time, get_load_interval_ms};
+use crate::run::{CopyState, Load, StoredCopy, Time, get_load_interval_ms};
 
 pub const RESIDUAL_DEADLINE_RULE: &str = "replicated after two cycles of a route that had room";
 /// An upper estimate of the signed header and the framing that accompany a payload.
@@ -105,7 +105,9 @@ fn find_lateness(
     let (station, deadline) = stations.into_iter().find_map(|station| {
         let arrival @ &Arrival { actual, .. } = suspects.iter().find(|arrival| arrival.station == station)?;
         let mut compute_arrival = |schedule, held_at: Time, until_ms| {
-            let holders = copies.iter().filter(|copy| copy.node != station);
+            let is_excused =
+                |copy| matches!(schedule, Schedule::Working) && is_unwarned_deletion(input, copies, copy, held_at);
+            let holders = copies.iter().filter(|copy| copy.node != station && !is_excused(copy));
             let (request, period) = (Request { schedule, ..request }, held_at.0.into()..until_ms);
             router
                 .find_routes(capacity, &request, holders, &[station], period, scenario.nodes.len())
@@ -120,6 +122,22 @@ fn find_lateness(
         ))
     })?;
     Some(Lateness { station, deadline, stored: find_stored(station), routes })
+}
+
+/// Returns whether a fault destroyed a station's copy at `lost_at`, and the node of `holder` deleted its own before any route
+/// could have told it. It had no reason to keep that copy for a route which only the loss made necessary.
+fn is_unwarned_deletion(input: &Input<'_>, copies: &[StoredCopy], holder: &StoredCopy, lost_at: Time) -> bool {
+    let losses = copies.iter().filter(|copy| {
+        (copy.state, copy.removed, input.scenario.get_role(copy.node)) == (CopyState::Lost, lost_at, Role::Station)
+    });
+    let sources = Vec::from_iter(losses.map(|copy| (copy.node, i64::from(lost_at.0))));
+    let until_ms = i64::from(holder.removed.0);
+    holder.state == CopyState::Deleted
+        && !sources.is_empty()
+        && input
+            .deadlines
+            .compute_arrival(Schedule::Working, &sources, holder.node, until_ms)
+            .is_none_or(|it| it > until_ms)
 }
 
 fn describe_lateness(input: &Input<'_>, observation: u32, lateness: &Lateness) -> String {
