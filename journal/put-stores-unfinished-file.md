@@ -16,6 +16,6 @@ and in 4 of 10 on ext4 with times in whole seconds. The time now comes from `cti
 **Cost.** A file that was just written waits for up to 0.5 s, also after a rename. A program that keeps its finished file open for writing must close it, or use a pipe: nothing tells it from a paused writer.
 
 **Limit.** A writer that has closed the file, and pauses for longer than the settling time, looks finished. So does one that keeps it open, where no lease can tell.
-A file server whose clock is behind shortens the settling time.
+A file server whose clock was behind shortened the settling time, until [`ctime` counted only on local disks](ingest-skips-or-truncates-files.md).
 
 **Test.** `commands::put_refuses_a_file_until_its_writer_has_finished`.

@@ -42,12 +42,20 @@ class Fleet:
             ["fleet", "add", "--from", "nodes.csv"],
             ["plan", "publish", "contacts.csv", "--start", start, "--offline"],
         ):
-            subprocess.run([CAIRN, *arguments], cwd=self.directory, check=True, capture_output=True)
+            self.run_cairn(*arguments)
         config_path = self.get_bundle("rover") / "node.toml"
         config_path.write_text(re.sub(r"(?<=max_payload_bytes = )\d+", str(max_payload_bytes), config_path.read_text()))
 
     def get_bundle(self, name):
         return self.directory / "fleet/bundles" / name
+
+    def replace_disk(self):
+        shutil.rmtree(data_directory := self.get_bundle("rover") / "data")
+        data_directory.mkdir()
+        self.run_cairn("fleet", "init-disk", self.get_bundle("rover"))
+
+    def run_cairn(self, *arguments):
+        subprocess.run([CAIRN, *arguments], cwd=self.directory, check=True, capture_output=True)
 
     @contextlib.contextmanager
     def start_node(self, name):

@@ -20,7 +20,7 @@ from cairn_client.ingest.formats import READERS
 
 from ingest_fleet import Fleet, list_child_ids, list_headers
 from ingest_support import CAPTURED_AT, write_photo, write_sidecar
-from support import CAIRN, TIMEOUT_S, wait_until
+from support import TIMEOUT_S, wait_until
 from terrain_support import ORIGIN, create_heights, write_raster
 from test_ingest_formats import TIME, read_file
 
@@ -137,9 +137,7 @@ def test_a_watch_stores_its_files_again_after_another_process_has_seen_the_new_d
             process_ids = [watch.pid, *list_child_ids(watch.pid)]
             for process_id in process_ids:
                 os.kill(process_id, signal.SIGSTOP)
-        shutil.rmtree(data_directory := fleet.get_bundle("rover") / "data")
-        data_directory.mkdir()
-        subprocess.run([CAIRN, "fleet", "init-disk", fleet.get_bundle("rover")], cwd=tmp_path, check=True)
+        fleet.replace_disk()
         with fleet.start_node("rover") as client:
             subprocess.run(command, check=True)
             for process_id in process_ids:
@@ -174,6 +172,30 @@ def test_files_of_one_name_and_time_in_two_directories_replace_only_themselves(f
         fleet.run_ingest()
         assert [it.supersedes for it in list_current_headers(client) if it != right] == [[left.id]]
         assert right in list_current_headers(client)
+
+
+def test_one_option_time_does_not_make_a_capture_of_other_ground_a_correction(fleet, files):
+    path = write_photo(files / "a.jpg", gps_tags={})
+    with fleet.start_node("rover") as client:
+        fleet.run_ingest(*TIME_OPTION)
+        write_photo(path, lat=68.6, gps_tags={}, seed=2)
+        assert "it is at 68.6, -149.98, but its path is stored at 68.5" in fleet.run_ingest(*TIME_OPTION, status=1)
+        fleet.run_ingest("--captured-at", "2024-07-01T13:00:00Z")
+        assert [header.lat for header in list_current_headers(client)] == [68.5, 68.6]
+
+
+@pytest.mark.xfail(strict=True, reason="without the ledger, nothing on a robot names an observation that it lacks")
+def test_a_correction_supersedes_what_neither_the_ledger_nor_the_node_has(fleet, files):
+    path = write_photo(files / "a.jpg")
+    with fleet.start_node("rover") as client:
+        fleet.run_ingest()
+        [header] = list_headers(client)
+    fleet.replace_disk()
+    shutil.rmtree(fleet.directory / "ledger")
+    write_sidecar(path, lat=68.6, lon=-150)
+    with fleet.start_node("rover") as client:
+        fleet.run_ingest()
+        assert [it.supersedes for it in list_headers(client)] == [[header.id]]
 
 
 @pytest.mark.parametrize("has_ledger", [True, False])

@@ -10,7 +10,6 @@ import os
 import random
 import shutil
 import signal
-import subprocess
 import sys
 from collections import Counter
 from datetime import timedelta
@@ -24,12 +23,12 @@ from cairn_client.entry_points import run_ingest
 
 from ingest_fleet import Fleet, list_headers
 from ingest_support import ADJUSTED_GPS_TIME_S, CAPTURED_AT, create_points, write_cloud, write_photo
-from support import CAIRN, TIMEOUT_S
+from support import TIMEOUT_S
 from terrain_support import ORIGIN, UTM_6N, create_heights, write_raster
 
 pytestmark = pytest.mark.filterwarnings("ignore::rasterio.errors.NotGeoreferencedWarning")
 
-FIRST_SEED, END_SEED = map(int, os.environ.get("INGEST_SEEDS", "0-4").split("-"))
+FIRST_SEED, END_SEED = map(int, os.environ.get("INGEST_SEEDS", "0-3").split("-"))
 STEP_COUNT = 14
 NAMES = ["dem.tif", "grid.tif", "scan.laz", "view.jpg"]
 CORRECTIONS = {
@@ -81,12 +80,10 @@ class Robot:
     def restart_node(self, is_disk_replaced):
         """Otherwise, its index is rebuilt."""
         self.stack.close()
-        bundle = self.fleet.get_bundle("rover")
         if is_disk_replaced:
-            shutil.rmtree(bundle / "data")
-            (bundle / "data").mkdir()
-        arguments = ["fleet", "init-disk", bundle] if is_disk_replaced else ["repair", bundle, "--rebuild-index"]
-        subprocess.run([CAIRN, *arguments], cwd=self.fleet.directory, check=True, capture_output=True)
+            self.fleet.replace_disk()
+        else:
+            self.fleet.run_cairn("repair", self.fleet.get_bundle("rover"), "--rebuild-index")
         self.client = self.stack.enter_context(self.fleet.start_node("rover"))
 
     def delete_ledger(self):

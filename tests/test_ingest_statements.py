@@ -1,5 +1,6 @@
 """Only a sidecar overrides a file, options only fill gaps, and any other contradiction is refused with both values."""
 
+import io
 import struct
 from datetime import timedelta
 
@@ -101,6 +102,13 @@ def test_an_auxiliary_file_does_not_override_the_system(tmp_path, name, text, ca
     with pytest.raises(IngestError, match=cause):
         read_file(path, **TIME)
     assert read_file(write_sidecar(path, crs=UTM_6N), **TIME).whole.locate() == ground
+
+
+def test_the_prj_file_of_a_shapefile_fills_no_gap(tmp_path):
+    path = write_raster(tmp_path / "a.tif", HEIGHTS_M, crs=None)
+    (tmp_path / "a.prj").write_text(CRS(32605).to_wkt("WKT1_ESRI"))
+    (tmp_path / "a.shp").write_bytes(bytes(100))
+    assert read_file(path, crs=UTM_6N, **TIME).properties == {"crs": UTM_6N}
 
 
 def test_auxiliary_files_must_agree_with_the_grid_and_the_unit(tmp_path):
@@ -237,6 +245,13 @@ def test_a_cloud_with_waveforms_and_a_raster_with_pages_are_not_split(tmp_path):
         dataset.write(HEIGHTS_M, 1)
     with pytest.raises(IngestError, match="only the first of its 2 pages"):
         list(read_file(path, **TIME).whole.split())
+
+
+def test_the_parts_of_a_raster_have_its_tags(tmp_path):
+    with rasterio.open(path := write_raster(tmp_path / "a.tif", HEIGHTS_M), "r+") as dataset:
+        dataset.update_tags(ns="SURVEY", rig="7")
+    with rasterio.open(io.BytesIO(next(read_file(path, **TIME).whole.split()).encode(0))) as part:
+        assert part.tags(ns="SURVEY") == {"rig": "7"}
 
 
 def test_a_preallocated_cloud_is_unfinished(tmp_path):

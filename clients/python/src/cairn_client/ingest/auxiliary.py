@@ -51,6 +51,9 @@ def find_auxiliary_paths(path: Path, has_name: Callable[[str], bool] = lambda _:
     stems, suffix = [path.name, path.stem, path.stem.removesuffix(".copc")], path.suffix.lower()
     sidecars = find_paths(path, stems, [".json"])
     prj_files = find_paths(path, stems, [".prj"]) if suffix in (*CLOUD_SUFFIXES, *RASTER_SUFFIXES) else ()
+    if prj_files and find_paths(path, [prj_files[0].stem], [".shp"]):
+        # It is the shapefile's.
+        prj_files = ()
     world_files = gdal_files = tuple[Path, ...]()
     if suffix in RASTER_SUFFIXES:
         # GDAL is given the target of a link.

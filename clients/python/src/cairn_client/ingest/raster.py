@@ -34,6 +34,8 @@ MAX_WINDOW_BYTES = 64 << 20
 MIN_SIDE_CELL_COUNT = 16
 # A wider raster would be thousands of observations.
 MAX_WIDTH_M = 500_000
+# These tags describe the layout or the cells of the whole file, and so no window.
+DERIVED_NAMESPACES = {"", "IMAGE_STRUCTURE", "SUBDATASETS", "DERIVED_SUBDATASETS", "RPC"}
 
 
 def list_times(dataset: DatasetReader, hints: Hints) -> list[Statement[datetime]]:
@@ -118,7 +120,9 @@ class RasterWindow:
                 part.colorinterp, part.descriptions, part.units = source.colorinterp, source.descriptions, source.units
                 part.scales, part.offsets = source.scales, source.offsets
                 part.update_tags(**source.tags())
-                part.update_tags(ns="IMAGERY", **source.tags(ns="IMAGERY"))
+                for namespace in sorted({"IMAGERY", *source.tag_namespaces()} - DERIVED_NAMESPACES):
+                    if not namespace.startswith("xml:"):
+                        part.update_tags(ns=namespace, **source.tags(ns=namespace))
                 for band in source.indexes:
                     tags = source.tags(band).items()
                     part.update_tags(band, **{name: text for name, text in tags if not name.startswith("STATISTICS_")})

@@ -17,7 +17,7 @@ from .identity import compute_tag, dump_fields, encode_json
 from .kinds import DEFAULT_KINDS, PROPERTIES_KIND
 from .ledger import DERIVATION_VERSION, Result
 from .piece import Content, Piece
-from .proximity import measure_distance_m
+from .proximity import is_near, measure_distance_m
 from .sidecar import Hints
 
 # A header of 1,410 bytes has this many for its source, kind, media type and properties, beside the largest footprint
@@ -62,6 +62,7 @@ class FileUpload:
         self.destination.check_kind(self.kind)
         ground = self.content.whole.locate()
         self.correction.adopt_legacy_entries(self.file_time_ms, ground)
+        self.check_same_capture(ground)
         recipe = self.compute_recipe(ground)
         self.adopt_legacy_pieces(recipe, ground)
         for entry in self.ledger.list_entries(self.file.content_tag):
@@ -78,6 +79,19 @@ class FileUpload:
         for entry in (it for it in pieces if it.kind == PROPERTIES_KIND):
             self.put_properties(entry)
         return self.build_result()
+
+    def check_same_capture(self, ground: Ground | None) -> None:
+        """--captured-at gives one time to many captures, so on other ground it does not identify a correction."""
+        if not (ground and self.hints.gaps.get("captured_at") and self.kind in DEFAULT_KINDS):
+            return
+        entries = self.correction.list_outdated_entries(self.file_time_ms, ())
+        positions = [Ground(it.lat, it.lon) for it in entries if it.content_tag != self.file.content_tag]
+        if positions and not any(is_near(ground, position) for position in positions):
+            raise IngestError(
+                f"it is at {ground.lat}, {ground.lon}, but its path is stored at {positions[0].lat}, "
+                f"{positions[0].lon} with the same --captured-at. Pass another time if it is a new capture, or write "
+                f"captured_at to {self.hints.path}.json if it replaces that one"
+            )
 
     def build_result(self) -> Result:
         has_members = self.file.is_correctable and bool(self.file.sidecar.model_fields_set)
