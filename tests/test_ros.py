@@ -367,6 +367,18 @@ def test_a_message_without_a_stamp_keeps_its_time_through_a_pause_of_the_bridge(
     assert list_headers(client, 90_000)[0].captured_at.timestamp() <= published_at_s
 
 
+def test_the_hazards_of_a_pause_beyond_the_default_lease_are_stored(
+    fleet: Fleet, start_robot: Callable[..., Robot]
+) -> None:
+    robot = start_at(start_robot, "offline", 130_000)
+    with pause_process(robot.bridge.pid):
+        for index in range(5):
+            robot.send_request(hole=[10 * index, 10])
+            time.sleep(5)
+    wait_until(lambda: len(list_headers(fleet.create_client("offline"), 130_000)) == 5)
+    robot.wait_for_status("reports", "paused 1 time(s)")
+
+
 def test_a_stop_takes_every_message_that_the_middleware_holds(
     fleet: Fleet, start_robot: Callable[..., Robot], capfd: pytest.CaptureFixture[str]
 ) -> None:

@@ -6,6 +6,7 @@ setup(
     description="Connects a robot's Cairn node to ROS 2",
     license="MIT",
     packages=["cairn_ros"],
+    package_data={"cairn_ros": ["fastdds_profile.xml"]},
     python_requires=">=3.10",
     install_requires=["numpy", "pyproj", "shapely>=2"],
     data_files=[

@@ -27,6 +27,7 @@ from shapely.geometry import Point
 
 from .capture_queue import RecordingContext
 from .clock import get_uptime_s
+from .dds_profile import apply_dds_profile
 from .fixes import FixHistory
 from .georeference import Georeferencer
 from .known_hazards import Shape
@@ -296,12 +297,13 @@ class Bridge:
 def main() -> None:
     # The token is no ROS parameter, because every ROS node can read those.
     token = os.environ.get("CAIRN_TOKEN") or sys.exit("error: set CAIRN_TOKEN to an API token with the write scope")
-    # rclpy's own signal handlers would shut ROS down before the last messages are stored.
-    rclpy.init(signal_handler_options=SignalHandlerOptions.NO)
     stop_requested = threading.Event()
     for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         signal.signal(signal_number, lambda *_: stop_requested.set())
-    node = Node("cairn", automatically_declare_parameters_from_overrides=True)
+    with apply_dds_profile():
+        # rclpy's own signal handlers would shut ROS down before the last messages are stored.
+        rclpy.init(signal_handler_options=SignalHandlerOptions.NO)
+        node = Node("cairn", automatically_declare_parameters_from_overrides=True)
     try:
         bridge = Bridge(node, token)
     except ValidationError as error:

@@ -8,7 +8,8 @@ from .clock import Arrival, get_uptime_s
 MIN_PAUSE_S = 1
 # The messages of a pause arrive within this time after it, because publishers repeat what was not acknowledged.
 MAX_REDELIVERY_S = 30
-# Fast DDS announces a participant every 3 s, and drops one that is silent for 20 s, with its undelivered messages.
+# Fast DDS announces a participant every 3 s, and by default drops one that is silent for 20 s. After such a pause the
+# bridge may match its publishers anew, and then gets no report of the messages that they no longer have.
 MAX_LOSSLESS_PAUSE_S = 15
 
 
