@@ -1,6 +1,7 @@
 """The ROS bridge's mask and terrain grid, with a simulated node."""
 
 from datetime import UTC, datetime, timedelta
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -9,10 +10,11 @@ import shapely
 from cairn_client import ApiError, TransportError
 from cairn_client.models import Answer, Feature, KindCoverage, RankedHeader
 from cairn_client.terrain.grid import Extent
+from cairn_ros import terrain_grid
 from cairn_ros.keepout import resample_mask
 from cairn_ros.mask_builder import Mask, MaskBuilder
 from cairn_ros.path_intent import PathIntent
-from cairn_ros.terrain_grid import select_grid
+from cairn_ros.terrain_grid import SlopeLayer, select_grid
 from cairn_ros.track import Track
 from shapely.geometry import Point
 
@@ -200,6 +202,24 @@ def test_the_terrain_grid_spans_the_path_unless_that_costs_the_robots_cell(
     candidates[0][1][8, 8], candidates[1][1][8, 8] = path_cost, local_cost
     extent, _ = select_grid(candidates, create_flat_slopes(4), Point(0.5, 0.5))
     assert extent.resolution_m == expected_resolution_m
+
+
+def test_steep_ground_stays_closed_until_a_check_passes(monkeypatch: pytest.MonkeyPatch) -> None:
+    def redraw_costs(min_x: int, costs: list[int], is_verified: bool, hazard_x: int | None = None) -> list[int]:
+        layer.extent = Extent(min_x, 0, len(costs), 1, 1)
+        is_hazard = np.array([[min_x + index == hazard_x for index in range(len(costs))]])
+        cost_map = SimpleNamespace(
+            extent=layer.extent, costs=np.array([costs], np.int8), is_hazard=is_hazard, check=is_verified
+        )
+        monkeypatch.setattr(terrain_grid, "build_map", lambda *_, **__: cost_map)
+        layer.redraw_slopes()
+        return layer.get_slopes()[1][0].tolist()
+
+    layer = SlopeLayer(None, FRAME, create_settings(), 10)
+    assert redraw_costs(0, [0, 0, 100, 100], True, hazard_x=3) == [0, 0, 100, 100]
+    assert redraw_costs(1, [-1, -1, -1, -1], False) == [-1, 100, -1, -1]
+    assert redraw_costs(0, [5, 5, 5, 5], False) == [5, 5, 100, 5]
+    assert redraw_costs(1, [5, 5, 5, 5], True) == [5, 5, 5, 5]
 
 
 @pytest.mark.parametrize("mask_resolution_m", [0.1, 0.25, 0.3, 0.5, 1, 2.4])

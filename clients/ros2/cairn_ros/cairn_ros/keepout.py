@@ -45,9 +45,11 @@ def get_cell_extent(position: Point, resolution_m: float) -> Extent:
     return Extent(min_x, min_y, 1, 1, resolution_m)
 
 
-def resample_mask(mask_extent: Extent, mask_costs: NDArray[np.int8], extent: Extent) -> NDArray[np.int8]:
-    """Return the highest cost of the mask's cells that overlap each cell of `extent`. Beyond the mask, it is 100."""
-    costs = np.pad(mask_costs, 1, constant_values=KEEPOUT_COST)
+def resample_mask(
+    mask_extent: Extent, mask_costs: NDArray[np.int8], extent: Extent, outside_cost: int = KEEPOUT_COST
+) -> NDArray[np.int8]:
+    """Return the highest cost of the mask's cells that overlap each cell of `extent`."""
+    costs = np.pad(mask_costs, 1, constant_values=outside_cost)
     axes = (extent.min_y - mask_extent.min_y, extent.row_count), (extent.min_x - mask_extent.min_x, extent.column_count)
     for axis, (offset_m, count) in enumerate(axes):
         edges = (offset_m + np.arange(count + 1) * extent.resolution_m) / mask_extent.resolution_m + 1

@@ -85,6 +85,7 @@ class MaskBuilder:
         self._track.update_points(verification.is_robot_verified(extent.locate_cell(position)))
         costs, hazard_count = self._path_painter.draw_costs(extent, verification, unstored_hazards)
         check = verification.get_decisive_check()
+        values = {"hazard_count": hazard_count, **check.values} if check.values or verification.part_checks else {}
         closed_count = self._count_closed_cells(extent, costs, position, local_extent)
         if closed_count and extent != local_extent:
             # The large cells of a long path can close the robot's own cell. Nav2 then publishes no shorter path.
@@ -93,7 +94,6 @@ class MaskBuilder:
             local_costs, _ = self._local_painter.draw_costs(local_extent, verification, unstored_hazards)
             if self._count_closed_cells(local_extent, local_costs, position, local_extent) < closed_count:
                 extent, costs = local_extent, local_costs
-        values = {"hazard_count": hazard_count, **check.values} if check.values else {}
         return Mask(extent, costs, check.failures, values, position, local_extent)
 
     def _count_closed_cells(

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 import numpy as np
 from cairn_client import Client
-from cairn_client.terrain.costmap import LETHAL_COST, UNKNOWN_COST, build_map
+from cairn_client.terrain.costmap import LETHAL_COST, UNKNOWN_COST, CostMap, build_map
 from cairn_client.terrain.frame import MapFrame
 from cairn_client.terrain.grid import Extent
 from numpy.typing import NDArray
@@ -47,6 +47,8 @@ class SlopeLayer:
         self.extent: Extent | None = None
         """The extent to draw, or None if the layer is unused."""
         self._slopes: Grid | None = None
+        # The cells that are closed for their slope. Hazards are left to the mask.
+        self._steep_cells: Grid | None = None
         self._drawn_extent: Extent | None = None
         self._redraw_at_s = self._expires_at_s = 0.0
         self._draw_failure: str | None = None
@@ -73,6 +75,7 @@ class SlopeLayer:
                 self._client,
                 geometry=self._frame.convert_to_geojson(extent.build_polygon()),
                 max_age_s=settings.max_age_s,
+                min_history_s=settings.min_history_s,
                 allow_unverified=True,
                 max_slope_deg=self._max_slope_deg,
                 hazard_kinds=settings.hazard_kinds,
@@ -85,7 +88,16 @@ class SlopeLayer:
             self._draw_failure = f"it could not be drawn: {error}"
             return
         now_s = time.monotonic()
-        self._slopes, self._drawn_extent, self._draw_failure = (cost_map.extent, cost_map.costs), extent, None
+        self._slopes, self._drawn_extent, self._draw_failure = self._keep_steep_cells(cost_map), extent, None
         self._redraw_at_s = now_s + settings.terrain_interval_s
         period_s = settings.terrain_interval_s + settings.update_interval_s + now_s - started_at_s
         self._expires_at_s = now_s + MAX_PERIOD_COUNT * period_s
+
+    def _keep_steep_cells(self, cost_map: CostMap) -> Grid:
+        """Return the map's costs. While its check fails, the node may have lost tiles, so steep cells stay closed."""
+        extent, previous = cost_map.extent, self._steep_cells
+        is_steep = (cost_map.costs == LETHAL_COST) & ~cost_map.is_hazard
+        if not cost_map.check and previous and previous[0].resolution_m == extent.resolution_m:
+            is_steep |= resample_mask(*previous, extent, outside_cost=0) == LETHAL_COST
+        self._steep_cells = extent, is_steep * np.int8(LETHAL_COST)
+        return extent, np.where(is_steep, np.int8(LETHAL_COST), cost_map.costs)
