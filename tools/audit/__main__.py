@@ -16,7 +16,7 @@ from .clients import Clients
 from .history import History
 from .index_loss import draw_index_faults, lose_index
 from .keys import draw_key_faults, replace_keys
-from .mutations import MUTATIONS, VARIANT_MUTATIONS
+from .mutations import MUTATIONS, SHORT_CHECKS, VARIANT_MUTATIONS
 from .object_storage import draw_archive_faults, enable_archives
 from .record import INDEX_LOSS, Record, load_record
 from .upgrade import install_dispatcher, run_operator_steps, upgrade_node
@@ -25,7 +25,12 @@ from .upgrade import install_dispatcher, run_operator_steps, upgrade_node
 def draw_record(arguments: argparse.Namespace) -> Record:
     """Returns the schedule of a run."""
     seed, backbone = arguments.seed, arguments.backbone
-    faults = scenario.build_dead_station_faults() if arguments.dead_station else scenario.draw_faults(Random(seed))
+    if arguments.short:
+        return Record(
+            backbone != "none", scenario.build_contacts(backbone), scenario.build_short_faults(), is_short=True
+        )
+    is_dead = arguments.dead_station
+    faults = scenario.build_dead_station_faults(backbone) if is_dead else scenario.draw_faults(Random(seed))
     upgrades_s = scenario.draw_upgrades(Random(seed), arguments.upgrade_order) if arguments.previous_executable else {}
     faults += scenario.build_upgrade_faults(upgrades_s) if upgrades_s else []
     faults += draw_archive_faults(Random(seed), arguments.s3_endpoint) if arguments.object_storage else []
@@ -83,10 +88,10 @@ def report_verdicts(record: Record) -> bool:
     print(f"{'check':28}{'cases':>8}{'violations':>12}{'if mutated':>12}")
     history, has_passed = History(record), True
     mutations = MUTATIONS | {check: it for name in record.variants for check, it in VARIANT_MUTATIONS[name].items()}
-    for check, mutate_exchange in mutations.items():
+    for check in SHORT_CHECKS if record.is_short else mutations:
         verdicts = list(check(history))
         violations = [evidence for is_kept, evidence in verdicts if not is_kept]
-        mutated_history = History(replace(record, exchanges=list(map(mutate_exchange, record.exchanges))))
+        mutated_history = History(replace(record, exchanges=list(map(mutations[check], record.exchanges))))
         detected_count = sum(not is_kept for is_kept, _ in check(mutated_history))
         print(f"{check.__name__:28}{len(verdicts):8}{len(violations):12}{detected_count:12}")
         for evidence in violations[:3]:
@@ -102,7 +107,7 @@ def main() -> None:
     parser.add_argument("--executable", type=Path, default=Path("target/release/cairn"))
     add_flag = partial(parser.add_argument, action="store_true")
     operators = parser.add_mutually_exclusive_group()
-    operators.add_argument("--previous-executable", type=Path, help="start with this release, and upgrade under load")
+    operators.add_argument("--previous-executable", type=Path, help="start with release 0.5.0, and upgrade under load")
     operators.add_argument("--replace-keys", action="store_true", help="a stolen signing key, and three nodes' keys")
     parser.add_argument("--upgrade-order", choices=scenario.UPGRADE_ORDERS, default="documented")
     add_flag("--object-storage", help="stations keep most payloads only in packs")
@@ -112,12 +117,13 @@ def main() -> None:
     add_flag("--beam", help="each satellite's robots share a beam with multicast")
     add_flag("--lose-indexes", help="delete or damage the index of one node of each role")
     add_flag("--dead-station", help="in place of the random faults, one station is dead during the load")
+    add_flag("--short", help="six cycles with fixed faults, and only the checks without a deadline")
     parser.add_argument("--seed", type=int, default=1, help="determines the faults and the payloads")
     parser.add_argument("--backbone", choices=scenario.BACKBONES, default="full", help="the links between stations")
     add_flag("--check-only", help="check the existing record.json")
     arguments = parser.parse_args()
-    if arguments.beam and arguments.previous_executable:
-        parser.error("--beam needs a launcher that emulates beams, so it excludes --previous-executable")
+    if arguments.short and any(vars(arguments)[variant] for variant in (*VARIANT_MUTATIONS, "object_storage")):
+        parser.error("--short excludes the variants")
     record_path = arguments.output_directory / "record.json"
     if not arguments.check_only:
         if arguments.output_directory.exists():

@@ -2,12 +2,13 @@
 
 import math
 from collections import defaultdict
+from dataclasses import dataclass
 from datetime import datetime
 from itertools import pairwise
 
 from .checks import Verdicts
 from .history import History
-from .record import DISK_FAULTS, INDEX_LOSS, STOP_FAULTS, Exchange, Json
+from .record import DISK_FAULTS, INDEX_LOSS, STOP_FAULTS, Exchange, Fault, Json
 from .scenario import (
     AREA_DEGREES,
     AREA_WEST_EDGES,
@@ -40,7 +41,7 @@ def is_distinct_in_area(header: Json, area: str) -> bool:
 
 def list_surveys(history: History, operation: str = "survey") -> list[Exchange]:
     surveys = history.record.select_exchanges(operation)
-    return [survey for survey in surveys if survey.status == 200 and history.is_upgraded(survey)]
+    return [survey for survey in surveys if survey.status == 200]
 
 
 def collect_ids(answer: Exchange) -> set[str]:
@@ -55,22 +56,6 @@ def collect_excused_ids(history: History, answer: Exchange) -> set[str]:
 def list_skews_s(history: History, node: str, start_s: float, end_s: float) -> list[float]:
     faults = history.list_faults(node, start_s - SKEW_DELAY_S, end_s + SKEW_DELAY_S, ("clock_skew",))
     return [fault.value or 0 for fault in faults]
-
-
-def index_listing_times(history: History) -> dict[str, dict[str, list[float]]]:
-    """Returns, by station and observation id, when the station listed it as a new arrival.
-
-    A station that is catching up gives only partial listings, of which the first with an id counts.
-    """
-    times_s: dict[str, dict[str, list[float]]] = {station: defaultdict(list) for station in STATIONS}
-    for page in history.record.select_exchanges("list", "list_partial"):
-        if page.node in STATIONS and page.status == 200:
-            ids = [header["id"] for header in page.response.get("headers", [])]
-            if page.response.get("partial"):
-                ids += page.response["ids"] - times_s[page.node].keys()
-            for observation_id in ids:
-                times_s[page.node][observation_id].append(page.end_s)
-    return times_s
 
 
 def check_answer_counts(history: History) -> Verdicts:
@@ -115,7 +100,6 @@ def compute_undetected_lead_s(history: History, station: str, survey: Exchange) 
 
 def check_complete_through(history: History) -> Verdicts:
     """An answer lists each distinct observation that `complete_station` had listed by `complete_through`."""
-    listing_times_s = index_listing_times(history)
     for survey in list_surveys(history) + list_surveys(history, "survey_since"):
         coverage = survey.response["coverage"][DISTINCT_KIND]
         if (station := coverage["complete_station"]) is None:
@@ -129,60 +113,116 @@ def check_complete_through(history: History) -> Verdicts:
         listed_ids = collect_excused_ids(history, survey)
         missing_ids = [
             observation_id
-            for observation_id, times_s in listing_times_s[station].items()
+            for observation_id, times_s in history.listing_times_s[station].items()
             if observation_id not in listed_ids
             and is_distinct_in_area(header := history.puts[observation_id].request, survey.subject)
             and parse_time_s(header["captured_at"]) > since_s
             and any(
-                time_s < held_s
-                and not history.list_record_losses(station, observation_id, time_s - CYCLE_S, survey.end_s)
+                time_s < held_s and not history.list_record_losses(station, observation_id, time_s, survey.end_s)
                 for time_s in times_s
             )
         ]
         yield not missing_ids and not is_ahead, (survey.node, survey.start_s, survey.subject, coverage, missing_ids)
 
 
+def find_earliest_state_s(history: History, station: str, through_s: float) -> float:
+    """Returns when `station` could sign a state that reaches `through_s`, by a lead that a peer's clock shared."""
+    times_s = [through_s]
+    for skew in history.list_faults(station, 0, through_s, ("clock_skew",)):
+        peers = [node for node in STATIONS + SATELLITES if node != station]
+        peer_leads_s = [lead_s for peer in peers for lead_s in list_skews_s(history, peer, skew.start_s, skew.end_s)]
+        shared_s = min(skew.value or 0, max([0, *peer_leads_s]))
+        if 0 < shared_s < END_S and through_s - shared_s < skew.end_s + SKEW_DELAY_S:
+            times_s.append(max(skew.start_s, through_s - shared_s))
+    return min(times_s)
+
+
+@dataclass(frozen=True)
+class Copy:
+    """A payload that `station` certainly held from `start_s` until `loss`, if any, destroyed it."""
+
+    station: str
+    start_s: float
+    loss: Fault | None
+
+    def is_held_at(self, time_s: float) -> bool:
+        return self.start_s <= time_s and (self.loss is None or time_s < self.loss.start_s)
+
+
+def list_saved_copies(history: History, observation_id: str, saved_s: float, end_s: float) -> list[Copy]:
+    """Returns the copies that were held beside another before `saved_s`, and after the last time without any copy."""
+    copies = []
+    for station in STATIONS:
+        for start_s in history.listing_times_s[station].get(observation_id, []):
+            losses = history.list_losses(station, observation_id, start_s, end_s)
+            copies.append(Copy(station, start_s, min(losses, key=lambda loss: loss.start_s, default=None)))
+    losses_s = [copy.loss.start_s for copy in copies if copy.loss]
+    absent_s = max((time_s for time_s in losses_s if not any(it.is_held_at(time_s) for it in copies)), default=0)
+    copies = [copy for copy in copies if absent_s <= copy.start_s < saved_s]
+
+    def is_overlapping(left: Copy, right: Copy) -> bool:
+        start_s = max(left.start_s, right.start_s)
+        return left.station != right.station and left.is_held_at(start_s) and right.is_held_at(start_s)
+
+    return [copy for copy in copies if any(is_overlapping(copy, other) for other in copies)]
+
+
+def is_unnoticed_rollback(history: History, copy: Copy, through_s: float) -> bool:
+    """A station that has noticed its rollback names itself as unheard."""
+    return (
+        copy.loss is not None
+        and copy.loss.kind == "rollback"
+        and not any(
+            copy.station in status.response["claims"]["unheard_stations"]
+            for status in history.statuses[copy.station]
+            if copy.loss.end_s <= status.end_s < through_s
+        )
+    )
+
+
 def check_saved_hazards(history: History) -> Verdicts:
-    """An answer lists each distinct observation that any two stations had listed `complete_delay_s` before its claim.
+    """An answer lists each distinct observation that two stations had listed before its `complete_through`.
 
-    One of them may have lost it since, except by a rollback, which nobody need have noticed.
+    It is excused if each of them is the one station that it names as unheard, or was rolled back unnoticed; or if at
+    some time no station had it. Only a station of release 0.5.0 may state a `complete_delay_s`.
     """
-    listing_times_s = index_listing_times(history)
-
-    def is_saved(observation_id: str, saved_s: float, end_s: float) -> bool:
-        losses = [
-            history.list_record_losses(station, observation_id, max(times_s) - CYCLE_S, end_s)
-            for station in STATIONS
-            if (times_s := [time_s for time_s in listing_times_s[station].get(observation_id, []) if time_s < saved_s])
-        ]
-        holder_count = sum(all(loss.kind != "rollback" for loss in station_losses) for station_losses in losses)
-        return holder_count >= 2 and not all(losses)
-
     for survey in list_surveys(history):
         coverage = survey.response["coverage"][DISTINCT_KIND]
-        # A claim of release 0.4.0 states no delay, and covers only its own station.
-        if coverage.get("complete_delay_s") is None:
+        if (station := coverage["complete_station"]) is None:
             continue
         since_s, through_s = parse_time_s(coverage["complete_since"]), parse_time_s(coverage["complete_through"])
-        lead_s = compute_undetected_lead_s(history, coverage["complete_station"], survey)
-        saved_s = min(through_s - lead_s, survey.start_s) - coverage["complete_delay_s"] - SKEW_DELAY_S
+        saved_s = min(through_s - compute_undetected_lead_s(history, station, survey), survey.start_s) - SKEW_DELAY_S
+        delay_s, unheard_stations = coverage["complete_delay_s"], coverage["unheard_stations"]
+        is_valid = len(unheard_stations) <= 1 and (delay_s == 0 or not history.is_upgraded(station, saved_s))
+        states_s = {node: find_earliest_state_s(history, node, saved_s - delay_s) for node in STATIONS}
         missing_ids = [
             observation_id
             for observation_id in history.puts.keys() - collect_excused_ids(history, survey)
             if is_distinct_in_area(header := history.puts[observation_id].request, survey.subject)
             and parse_time_s(header["captured_at"]) > since_s
-            and is_saved(observation_id, saved_s, survey.end_s)
+            and any(
+                copy.station not in unheard_stations
+                and copy.start_s < states_s[copy.station]
+                and not is_unnoticed_rollback(history, copy, states_s[copy.station])
+                for copy in list_saved_copies(history, observation_id, saved_s - delay_s, survey.end_s)
+            )
         ]
-        yield not missing_ids, (survey.node, survey.start_s, survey.subject, coverage, missing_ids)
+        yield is_valid and not missing_ids, (survey.node, survey.start_s, survey.subject, coverage, missing_ids)
+
+
+def get_max_claim_age_s(history: History) -> float:
+    """Without terrestrial links, a state needs up to a cycle to reach the station that claims."""
+    return (2 if history.record.has_backbone else 3) * CYCLE_S
 
 
 def check_final_completeness(history: History) -> Verdicts:
-    """After the faults, every answer of a robot is complete through a time at most two cycles ago."""
+    """After the faults, every answer of a robot is complete through a recent time."""
     for survey in list_surveys(history):
         if survey.node in ROBOTS and survey.start_s > END_S - CYCLE_S:
             coverage = survey.response["coverage"][DISTINCT_KIND]
             through_s = parse_time_s(coverage["complete_through"]) if coverage["complete_through"] else -math.inf
-            yield through_s > survey.start_s - 2 * CYCLE_S, (survey.node, survey.start_s, survey.subject, coverage)
+            is_recent = through_s > survey.start_s - get_max_claim_age_s(history)
+            yield is_recent, (survey.node, survey.start_s, survey.subject, coverage)
 
 
 def index_entries(answer: Exchange) -> dict[str, str]:
@@ -248,15 +288,14 @@ def check_ages(history: History) -> Verdicts:
 
 def check_partial_listings(history: History) -> Verdicts:
     """A running station answers with all that it holds, and says `partial` while it lacks saved data that it lost."""
-    listing_times_s = index_listing_times(history)
     for page in history.record.select_exchanges("list_partial"):
-        if history.was_stopped(page) or not history.is_upgraded(page):
+        if history.was_stopped(page):
             continue
         if page.status != 200:
             yield False, page
             continue
         listed_ids, missing_ids = set(page.response["ids"]), []
-        for observation_id, times_s in listing_times_s[page.node].items():
+        for observation_id, times_s in history.listing_times_s[page.node].items():
             earlier_times_s = [time_s for time_s in times_s if time_s < page.start_s]
             if observation_id in listed_ids or not earlier_times_s:
                 continue

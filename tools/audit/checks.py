@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from datetime import datetime
 
 from .history import History
-from .record import DISK_FAULTS, INDEX_LOSS, LINK_FAULTS, NO_RESPONSE, STOP_FAULTS, Exchange, Json
+from .record import DISK_FAULTS, INDEX_LOSS, LINK_FAULTS, NO_RESPONSE, STOP_FAULTS, Exchange, Fault, Json
 from .scenario import (
     CYCLE_S,
     INTENT_EXPIRY_S,
@@ -26,11 +26,44 @@ QUERY_TIMEOUT_S = 5 * SPEED
 FIRST_PAYLOAD_TIMEOUT_S = 20
 MAX_OVERHEAD_BYTES = 9 << 10
 """What the store adds to a payload of up to 1 MB."""
+LISTING_DELAY_S = 3 * SPEED
+"""A fault begins, and a running node lists an arrival, within this time."""
 FETCHES = ("fetch_released", "fetch_listed", "fetch_pinned", "fetch_sample", "fetch_final")
 
 
+def could_have_held(history: History, observation_id: str, fault: Fault) -> bool:
+    """Returns whether the station of `fault` may have had the observation when that began.
+
+    It has listed it, or it had a contact, after its last whole listing, with a node that had it.
+    """
+
+    def has_listed(node: str, end_s: float) -> bool:
+        return any(time_s <= end_s for time_s in history.listing_times_s[node].get(observation_id, []))
+
+    if has_listed(fault.node, fault.end_s):
+        return True
+    listings_s = [
+        page.start_s
+        for page in history.record.select_exchanges("list", "list_partial")
+        if page.node == fault.node
+        and page.status == 200
+        and page.end_s < fault.start_s
+        and (page.response.get("partial") or page.operation == "list")
+        and page.response["next_cursor"] is None
+    ]
+    start_s, end_s = max(listings_s, default=0), fault.start_s + LISTING_DELAY_S
+    peers = {
+        contact.node_b if contact.node_a == fault.node else contact.node_a
+        for contact in history.record.contacts
+        if fault.node in (contact.node_a, contact.node_b) and contact.start_s < end_s and start_s < contact.end_s
+    }
+    return history.puts[observation_id].start_s < end_s and any(
+        has_listed(peer, end_s) or history.list_faults(peer, start_s, end_s, STOP_FAULTS) for peer in peers
+    )
+
+
 def check_two_copies(history: History) -> Verdicts:
-    """Once an origin says `saved` or drops an observation, two stations serve it, or a fault explains why not."""
+    """Once an origin says `saved` or drops an observation, two stations serve it, or had it before a fault."""
     fetches = defaultdict(list)
     for fetch in history.record.select_exchanges("fetch_released"):
         fetches[fetch.subject].append(fetch)
@@ -40,17 +73,19 @@ def check_two_copies(history: History) -> Verdicts:
         stops = history.list_faults(fetch.node, put_s, fetch.end_s, STOP_FAULTS)
         if any(fault.start_s < put_s and released_s < fault.end_s for fault in stops):
             return False
-        rebuilds = history.list_faults(fetch.node, fetch.start_s, fetch.end_s, (INDEX_LOSS,))
-        return (
-            fetch.status == 200
-            or (fetch.status == NO_RESPONSE and history.was_stopped(fetch))
-            or any(fault.kind == "rollback" for fault in stops)
-            or (fetch.status == 503 and any(put_s < loss.start_s for loss in rebuilds))
-            or bool(history.list_losses(fetch.node, fetch.subject, put_s, fetch.end_s))
-        )
+        losses = history.list_losses(fetch.node, fetch.subject, put_s, fetch.end_s)
+        if fetch.status == 200 or any(loss.kind == "corrupt" for loss in losses):
+            return True
+        faults = [fault for fault in stops if fault.kind in DISK_FAULTS]
+        if fetch.status in (NO_RESPONSE, 503):
+            kinds = STOP_FAULTS if fetch.status == NO_RESPONSE else (INDEX_LOSS,)
+            faults += history.list_faults(fetch.node, fetch.start_s, fetch.end_s, kinds)
+        return any(could_have_held(history, fetch.subject, fault) for fault in faults)
 
     for observation_id, release in history.releases.items():
-        yield sum(map(could_have_signed, fetches[observation_id])) >= 2, (release, fetches[observation_id])
+        replies = fetches[observation_id]
+        is_served = sum(fetch.status == 200 and could_have_signed(fetch) for fetch in replies) >= 2
+        yield is_served or sum(map(could_have_signed, replies)) >= 2, (release, replies)
 
 
 def check_final_archive(history: History) -> Verdicts:
@@ -120,7 +155,7 @@ def check_refusals(history: History) -> Verdicts:
     """By the figures in its refusal, a robot could not have stored a put even without its cache and downloads."""
     previous_statuses: dict[str, int] = {}
     for put in history.record.select_exchanges("put"):
-        if put.status == 507 and history.is_upgraded(put):
+        if put.status == 507:
             size_bytes, custody_bytes, capacity_bytes, incomplete_bytes = map(
                 int, re.findall(r"\d+", put.response["detail"])
             )
@@ -150,9 +185,8 @@ def check_pinned_payloads(history: History) -> Verdicts:
     """What a query lists can be fetched for three real seconds."""
     listed_s: dict[tuple[str, str], list[tuple[float, float]]] = defaultdict(list)
     for query in history.record.select_exchanges("query"):
-        if history.is_upgraded(query):
-            for header in query.response.get("headers", []):
-                listed_s[query.node, header["id"]].append((query.start_s, query.end_s))
+        for header in query.response.get("headers", []):
+            listed_s[query.node, header["id"]].append((query.start_s, query.end_s))
     for fetch in history.record.select_exchanges("fetch_pinned"):
         key, earliest_s = (fetch.node, fetch.subject), fetch.end_s - PIN_DURATION_S
         if (
@@ -172,7 +206,7 @@ def is_full_of_custody(status: Json) -> bool:
 def check_first_payload(history: History) -> Verdicts:
     """If a robot captured something after its previous pass, the satellite lists one of its uploads within 20 s.
 
-    After the losses of two stations, possible last copies can fill a satellite, which must then refuse uploads.
+    After one station's loss, the copies that return to custody can fill a satellite, which must then refuse uploads.
     """
     pages, statuses = history.record.select_exchanges("list"), history.record.select_exchanges("status")
     previous_end_s: dict[str, float] = defaultdict(float)
@@ -290,7 +324,7 @@ def check_intents_persist(history: History) -> Verdicts:
 def check_intents_answer(history: History) -> Verdicts:
     """A change to an intent does not wait for pins: a running robot confirms it within half of their duration."""
     for change in history.record.select_exchanges("put_intent", "delete_intent"):
-        if history.is_upgraded(change) and not history.was_stopped(change):
+        if not history.was_stopped(change):
             yield change.status in (200, 204) and change.end_s - change.start_s <= PIN_DURATION_S / 2, change
 
 

@@ -19,7 +19,7 @@ from urllib.parse import urlencode, urlsplit
 from blake3 import blake3
 
 from . import scenario
-from .record import NO_RESPONSE, Exchange, Fault, Json, Record
+from .record import NO_RESPONSE, SHORT_TIMEOUT_REAL_S, Exchange, Fault, Json, Record
 from .scenario import END_S, LOAD_END_S, NODES, ROBOTS, SATELLITES, SPEED, START, STATIONS
 
 REQUEST_TIMEOUT_REAL_S = 6
@@ -61,12 +61,14 @@ class Clients:
         self.unsaved_ids: dict[str, list[str]] = {robot: [] for robot in ROBOTS}
         self.saved_ids: list[str] = []
         self.is_stopped = False
+        self.end_s = scenario.SHORT_END_S if record.is_short else END_S
+        self.timeout_real_s = SHORT_TIMEOUT_REAL_S if record.is_short else REQUEST_TIMEOUT_REAL_S
 
     def get_time_s(self) -> float:
         return (time.time() - self.real_start_s) * SPEED
 
     def iterate_until(self, end_s: float, period_s: float) -> Iterator[float]:
-        while (time_s := self.get_time_s()) < end_s and not self.is_stopped:
+        while (time_s := self.get_time_s()) < min(end_s, self.end_s) and not self.is_stopped:
             yield time_s
             time.sleep(period_s / SPEED)
 
@@ -92,9 +94,7 @@ class Clients:
         method, path = target.split()
         body = payload or (json.dumps(request).encode() if request else None)
         try:
-            with closing(
-                HTTPConnection(urlsplit(endpoint["url"]).netloc, timeout=REQUEST_TIMEOUT_REAL_S)
-            ) as connection:
+            with closing(HTTPConnection(urlsplit(endpoint["url"]).netloc, timeout=self.timeout_real_s)) as connection:
                 connection.request(method, path, body, {"Authorization": f"Bearer {endpoint['token']}"})
                 reply = connection.getresponse()
                 status, content = reply.status, reply.read()
@@ -205,8 +205,7 @@ class Clients:
         for area, _time_s in zip(cycle(areas), self.iterate_until(END_S, 20)):
             query = {"area": area, "select": "all"}
             answer = self.send_request(node, "survey", "POST /v1/query", area, query)
-            # Release 0.2.0 has no `estimated_recall`, and its watches report only arrivals.
-            if "estimated_recall" in answer.response:
+            if answer.status == 200:
                 for follows_watch in (True, random.random() < 0.8):
                     changes: Json = {}
                     if area in cursors:
@@ -224,9 +223,9 @@ class Clients:
         for _time_s in self.iterate_until(END_S, 20):
             self.send_request(station, "list_partial", "GET /v1/observations?partial=true&limit=10000")
 
-    def poll_status(self, satellite: str, _: Random) -> None:
+    def poll_status(self, node: str, _: Random) -> None:
         for _time_s in self.iterate_until(END_S, 5):
-            self.send_request(satellite, "status", "GET /v1/status")
+            self.send_request(node, "status", "GET /v1/status")
 
     def maintain_budget(self, robot: str, _: Random) -> None:
         for _time_s in self.iterate_until(END_S, 4):
@@ -292,7 +291,7 @@ class Clients:
             (self.follow_listing, [scenario.BUDGET_ROBOT, *SATELLITES, *STATIONS]),
             (self.survey_areas, NODES),
             (self.list_partially, STATIONS),
-            (self.poll_status, SATELLITES),
+            (self.poll_status, NODES),
             (self.maintain_budget, [scenario.BUDGET_ROBOT]),
             (self.sample_archive, STATIONS),
         ]

@@ -89,6 +89,21 @@ MUTATIONS: dict[checks.Check, Mutation] = {
     ),
 }
 
+SHORT_CHECKS: list[checks.Check] = [
+    checks.check_two_copies,
+    checks.check_stations_retain,
+    checks.check_payload_bytes,
+    checks.check_headers,
+    checks.check_intents_persist,
+    answer_checks.check_answer_counts,
+    answer_checks.check_complete_through,
+    answer_checks.check_saved_hazards,
+    answer_checks.check_watches,
+    answer_checks.check_ages,
+    answer_checks.check_partial_listings,
+]
+"""Those that set no deadline, and so hold on a busy machine and before the fleet has converged."""
+
 COMMAND_MUTATIONS: dict[checks.Check, Mutation] = {
     variant_checks.check_commands: update_response(
         "final_status", lambda item: {"manifest_number": 1} if item.node in SATELLITES else {}

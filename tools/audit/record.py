@@ -16,6 +16,8 @@ INDEX_LOSS = "index_loss"
 AUDIT_FAULTS = (ARCHIVE_OUTAGE, INDEX_LOSS)
 """The audit applies these itself, and the launcher all others."""
 NO_RESPONSE = 0
+SHORT_TIMEOUT_REAL_S = 60
+"""The short audit runs beside other tests, so it waits this long for any response or restart."""
 
 
 @dataclass(frozen=True)
@@ -61,6 +63,7 @@ class Record:
     """When each node was killed for its upgrade; None if it kept the previous release. Empty without an upgrade."""
     variants: list[str] = field(default_factory=list)
     """The options of the run that have checks of their own."""
+    is_short: bool = False
 
     def select_exchanges(self, *operations: str) -> list[Exchange]:
         """Returns the exchanges of `operations` in order of completion."""
@@ -79,4 +82,5 @@ def load_record(path: Path) -> Record:
         [Exchange(**row) for row in data["exchanges"]],
         data["upgrades_s"],
         data["variants"],
+        data["is_short"],
     )

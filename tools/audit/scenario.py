@@ -13,6 +13,7 @@ SPEED = 15
 CYCLE_S = 240
 LOAD_END_S = 9 * CYCLE_S
 END_S = 14 * CYCLE_S
+SHORT_END_S = 6 * CYCLE_S
 INTENT_EXPIRY_S = 10 * END_S
 PIN_DURATION_S = 3 * SPEED
 UPGRADE_START_S = 2 * CYCLE_S
@@ -89,15 +90,30 @@ def draw_faults(random: Random) -> list[Fault]:
     return sorted(faults, key=lambda fault: fault.start_s)
 
 
-def build_dead_station_faults() -> list[Fault]:
+def build_dead_station_faults(backbone: str) -> list[Fault]:
     """One station is dead for most of the load, so that saving needs both others. Robot-0 fills in an outage.
 
-    An upgraded station's claims wait 630 s for a silent one of 0.4.0, which is over before the last station's upgrade.
+    A new fleet claims only once its stations have exchanged states, which takes two cycles without terrestrial links.
     """
     return [
-        Fault(CYCLE_S / 2, LOAD_END_S, "kill", DEAD_STATION),
+        Fault(CYCLE_S / 2 if BACKBONES[backbone] else 2.5 * CYCLE_S, LOAD_END_S, "kill", DEAD_STATION),
         Fault(CYCLE_S / 2, 3.5 * CYCLE_S, "link_down", ROBOTS[0]),
     ]
+
+
+def build_short_faults() -> list[Fault]:
+    """Two stations save while the third is cut off. One of them then dies, and the other is wiped."""
+    rows = [
+        (0.7, 1.0, "kill", ROBOTS[2]),
+        (1.2, 1.5, "kill", SATELLITES[0]),
+        (1.5, 3.0, "link_down", STATIONS[2]),
+        (2.0, 2.3, "wipe", SATELLITES[1]),
+        (2.7, 4.2, "kill", STATIONS[0]),
+        (2.7, 3.0, "wipe", STATIONS[1]),
+        (3.5, 3.8, "wipe", ROBOTS[3]),
+        (4.8, 5.1, "kill", STATIONS[2]),
+    ]
+    return [Fault(round(start * CYCLE_S), round(end * CYCLE_S), kind, node) for start, end, kind, node in rows]
 
 
 def draw_upgrades(random: Random, order: str) -> dict[str, float | None]:

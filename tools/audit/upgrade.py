@@ -37,13 +37,11 @@ def upgrade_node(clients: Clients, executable: Path, node: str, upgrade_s: float
         return
     clients.sleep_until(upgrade_s + SPEED)
     for _ in clients.iterate_until(END_S, 5):
-        archive = clients.send_request(node, "upgraded_status", "GET /v1/status").response.get("archive")
-        if archive and archive["needs_confirmation"]:
-            run_command(clients, executable, "archive", "confirm", node=node, operation="attempt")
+        clients.send_request(node, "upgraded_status", "GET /v1/status")
 
 
 def run_operator_steps(clients: Clients, executable: Path, previous_executable: Path, random: Random) -> None:
-    """The previous release revokes a robot, which the upgrade must then confirm."""
+    """Both releases sign manifests: the previous one revokes a robot, and the audited one confirms it."""
     operator = Operator(clients, previous_executable, clients.bundles_directory.parent, "operator", random)
     operator.run_fleet_command("add", REVOKED_ROBOT, "--role=robot", "--storage-gb=1")
     operator.run_fleet_command("revoke", REVOKED_ROBOT, "--cutoff=2020-01-01")

@@ -2,17 +2,18 @@
 
 import math
 
-from .answer_checks import collect_ids, list_surveys, parse_time_s
+from .answer_checks import collect_ids, get_max_claim_age_s, list_surveys, parse_time_s
 from .checks import FETCHES, Verdicts, sum_fault_free_s
 from .history import History
-from .record import ARCHIVE_OUTAGE, DISK_FAULTS, INDEX_LOSS, STOP_FAULTS
+from .record import DISK_FAULTS, INDEX_LOSS, STOP_FAULTS
 from .scenario import CYCLE_S, DEAD_STATION, DISTINCT_KIND, END_S, ROBOTS, STATIONS
 
 GENERATION_SPAN = 10**10
 """The manifest numbers of one signing key."""
 SAVE_TIMEOUT_S = 3 * CYCLE_S
 """A cycle to a satellite's next stations, one for the receipts' return, and one for a backlog or a restart."""
-UNLINKED_CLAIM_TIMEOUT_S = 600 + 2 * CYCLE_S
+UNLINKED_CLAIM_TIMEOUT_S = 2 * CYCLE_S
+"""Without terrestrial links: a cycle for the start to reach another station, and one for its state."""
 
 
 def check_multicast_payloads(history: History) -> Verdicts:
@@ -91,13 +92,7 @@ def check_claims_continue(history: History) -> Verdicts:
     timeout_s = CYCLE_S / 2 if history.record.has_backbone else UNLINKED_CLAIM_TIMEOUT_S
     replies = history.record.select_exchanges("upgraded_status")
     for station, upgrade_s in upgrades_s.items():
-        # A station of 0.4.0 that cannot read its archive counts as a second silent one.
-        is_peer_silent = any(
-            history.list_faults(peer, upgrade_s, upgrade_s + timeout_s, (ARCHIVE_OUTAGE,))
-            for peer in STATIONS
-            if peer != DEAD_STATION and upgrades_s.get(peer, math.inf) > upgrade_s
-        )
-        if station != DEAD_STATION and not is_peer_silent:
+        if station != DEAD_STATION:
             claims = (
                 reply.response["claims"]["complete_through"]
                 for reply in replies
@@ -105,8 +100,8 @@ def check_claims_continue(history: History) -> Verdicts:
             )
             yield any(through and parse_time_s(through) > upgrade_s for through in claims), (station, upgrade_s)
     for survey in list_surveys(history):
-        upgrade_s = history.record.upgrades_s.get(survey.node) or outage.start_s
-        start_s = max([upgrade_s, *upgrades_s.values()]) + CYCLE_S
+        upgrade_s = history.record.upgrades_s.get(survey.node) or 0
+        start_s = max([outage.start_s, upgrade_s, *upgrades_s.values()]) + get_max_claim_age_s(history) - CYCLE_S
         if (
             survey.node in ROBOTS
             and start_s < survey.start_s < outage.end_s
@@ -114,7 +109,6 @@ def check_claims_continue(history: History) -> Verdicts:
         ):
             coverage = survey.response["coverage"][DISTINCT_KIND]
             through_s = parse_time_s(coverage["complete_through"]) if coverage["complete_through"] else -math.inf
-            # A satellite of 0.4.0 relays a claim without the names.
-            is_named = coverage["unheard_stations"] in ([DEAD_STATION], *([None] if upgrades_s else []))
-            is_current = is_named and through_s > survey.start_s - 2 * CYCLE_S
+            is_named = coverage["unheard_stations"] == [DEAD_STATION]
+            is_current = is_named and through_s > survey.start_s - get_max_claim_age_s(history)
             yield is_current, (survey.node, survey.start_s, survey.subject, coverage)
