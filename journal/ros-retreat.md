@@ -1,5 +1,7 @@
 # What stays open when the ROS bridge's check fails
 
+The rule of the track is superseded by [ros-track-needs-a-departure](ros-track-needs-a-departure.md).
+
 **Problem.** Found by a model that used the bridge as a robot's engineer. Between passes, one path of 20 km closed every cell, including the verified ground under the robot. Nav2 publishes a path only after a successful search,
 so no shorter one would follow. Any failed check also closed the ground on which the robot had just arrived.
 
