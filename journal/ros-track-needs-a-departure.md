@@ -22,5 +22,7 @@ After that, or after verified ground, it may grow once more, to where the robot 
 **Tests.** tests/test_ros_track.py, with simulated time. The tests of the track in tests/test_ros.py drove at 6.7 m/s, which the promised limit excludes, and now drive at 2.5 m/s.
 
 **Cost and limits.** A robot that is driven by hand less than 3 m beyond the edge stays on a closed cell. A jump of the fix removes about 2 s of the track.
+In 20 simulated manual drives each, at 1 and 10 Hz, noise of up to 0.3 m left no track broken and no robot on a closed cell. With 1 m, 8 and 1 tracks had a gap, and 2 and 5 robots stood on a closed cell.
+Following the mask afterwards, none advanced over 3.5 m in 100 s.
 Noise on verified ground still widens the track. A slow drift beyond the margin, from a receiver that understates its noise, cannot be told from a drive.
 An update with 1,000 hazards and 600 m of track takes 22 to 31 ms of CPU time, against 57 to 76 ms before (three alternating runs, simulated node, loaded host).
