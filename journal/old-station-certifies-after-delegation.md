@@ -8,7 +8,7 @@ Found by a tester (a model) on real processes of 0.5.0 and 0.4.0. Another script
 
 **Fix.** The first delegation is refused, whatever the options, while an unrevoked station has not reported release 0.5.0 or later. `fleet publish` repeats that test, because `delegate --force` may run offline. All guards of upgrades test the nodes of both manifests.
 
-Refusing links with 0.4.0 does not replace this. Such a station and its robots still link with each other, and with one other station it claims alone. For the same reason, a station without any report counts as old.
+Refusing links with 0.4.0 does not replace this. Such a station and its robots still link with each other, and with one other station it claims alone. For the same reason, a station without any report counts as old. The commands wait 10 s for one: without that, a delegation right after the stations' start was refused.
 
 **Test.** `first_delegation_waits_for_each_station_and_for_nodes_that_the_directory_lacks` in `cairn/tests/operator/signing_keys.rs`.
 

@@ -21,8 +21,9 @@ where
 /// Parses an RFC 3339 time, or a date such as `2027-07-01`, which means the start of that day in UTC.
 pub fn parse_time(text: &str) -> Result<jiff::Timestamp, String> {
     let parse_date = || Date::strptime("%Y-%m-%d", text).and_then(|date| Offset::UTC.to_timestamp(date.into()));
-    let time = text.parse().or_else(|_| parse_date());
-    time.map_err(|_| {
+    // `%Y` also takes two digits, as a year of the first century.
+    let time = text.parse().ok().or_else(|| parse_date().ok().filter(|_| text.find('-') == Some(4)));
+    time.ok_or_else(|| {
         "expected a time with an offset, such as 2027-07-01T12:00:00Z, or a date, such as 2027-07-01".into()
     })
 }

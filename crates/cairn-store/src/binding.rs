@@ -45,19 +45,28 @@ impl Binding {
         [serde_json::to_vec(self).expect("every field has a JSON form"), b"\n".into()].concat()
     }
 
-    /// Refuses the directory of another node or fleet. Returns the bound identity, or `None` if the file is missing or
-    /// damaged; the stored manifest or records then tell the fleet. No connection of this process to the index may be open.
-    pub fn read_checked(config: &StoreConfig) -> Result<Option<Identity>> {
-        let path = config.directory.join(BINDING_FILE);
+    /// Returns `None` if the file is missing or damaged.
+    pub fn read_file(directory: &Path) -> Result<Option<Self>> {
+        let path = directory.join(BINDING_FILE);
         let bytes = match ignore_unlisted_file(&path, fs::read(&path)) {
             Err(error) if is_media_error(&error) => None,
             result => result?,
         };
         let binding = bytes.and_then(|bytes| serde_json::from_slice::<Self>(&bytes).ok());
-        let binding = binding.filter(|binding| binding.checksum == binding.compute_checksum());
+        Ok(binding.filter(|binding| binding.checksum == binding.compute_checksum()))
+    }
+
+    pub fn has_fleet(&self, hash: &blake3::Hash) -> bool {
+        self.fleet == hash.to_string()
+    }
+
+    /// Refuses the directory of another node or fleet. Returns the bound identity, or `None` if the file is missing or
+    /// damaged; the stored manifest or records then tell the fleet. No connection of this process to the index may be open.
+    pub fn read_checked(config: &StoreConfig) -> Result<Option<Identity>> {
+        let binding = Self::read_file(&config.directory)?;
         let is_foreign = match (&config.owner_fleet, &binding) {
             (None, _) => false,
-            (Some(fleet), Some(binding)) => binding.fleet != fleet.hash.to_string(),
+            (Some(fleet), Some(binding)) => !binding.has_fleet(&fleet.hash),
             (Some(fleet), None) => match has_foreign_manifest(&config.directory, fleet)? {
                 Some(is_foreign) => is_foreign,
                 None => has_foreign_records(config, fleet)?,

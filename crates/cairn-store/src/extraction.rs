@@ -7,7 +7,8 @@ use bytes::Bytes;
 use cairn_model::envelope::Envelope;
 use cairn_model::storage::{StorageClass, get_allocated_bytes};
 
-use crate::directory::{read_generation, read_record_footprint_bytes, read_segment_count};
+use crate::binding::Binding;
+use crate::directory::{GENERATION_FILE, read_generation, read_record_footprint_bytes, read_segment_count};
 use crate::error::{Result, ignore_not_found};
 use crate::identity::Identity;
 use crate::index::file::IndexFile;
@@ -48,6 +49,17 @@ impl Extraction {
     /// Returns the name of the directory's node, if its identity is intact.
     pub fn read_node_name(&self) -> Option<String> {
         Identity::read(&self.directory).ok().map(|identity| identity.node)
+    }
+
+    /// Returns whether the directory is known to belong to a fleet whose CA certificate has another hash than `fleet_hash`.
+    pub fn has_other_fleet(&self, fleet_hash: &blake3::Hash) -> bool {
+        Binding::read_file(&self.directory).ok().flatten().is_some_and(|binding| !binding.has_fleet(fleet_hash))
+    }
+
+    /// Returns whether a running node has locked the directory.
+    pub fn is_in_use(&self) -> bool {
+        let file = std::fs::File::open(self.directory.join(GENERATION_FILE));
+        file.is_ok_and(|file| matches!(file.try_lock_shared(), Err(std::fs::TryLockError::WouldBlock)))
     }
 
     /// Returns whether no node has run on the directory, as on the one that a new bundle has.

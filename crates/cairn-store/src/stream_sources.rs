@@ -33,20 +33,27 @@ impl Store {
     }
 
     /// Returns the `source` in a header or a whole payload of `stream`, or `None` if there is neither.
-    pub fn read_stream_source(&self, stream: StreamId) -> Result<Option<String>> {
-        let stream = stream.0.cast_signed();
+    ///
+    /// `next_sequence` starts at 0. After an error it selects the next record, and then the first again, so that repeats succeed
+    /// if any record is readable.
+    pub fn read_stream_source(&self, stream: StreamId, next_sequence: &mut u32) -> Result<Option<String>> {
+        let (stream, mut is_resumed) = (stream.0.cast_signed(), *next_sequence > 0);
         let mut envelope = self.read_index(|connection| {
             let sql = "SELECT envelope FROM headers WHERE stream = ? LIMIT 1";
             let bytes = connection.query_row(sql, [stream], |row| row.get::<_, Vec<u8>>(0)).optional()?;
             bytes.map(|bytes| Envelope::parse(bytes.into()).map_err(StoreError::from_index_damage)).transpose()
         })?;
-        let (clauses, mut sequence) =
-            ("WHERE stream = ? AND sequence >= ? AND chunks IS NULL ORDER BY sequence LIMIT 1", 0);
-        while envelope.is_none()
-            && let Some(row) = self.read_index(|connection| select_rows(connection, clauses, (stream, sequence)))?.pop()
-        {
-            envelope = self.read_row_envelope(&row)?;
-            sequence = row.location.alias.sequence + 1;
+        let clauses = "WHERE stream = ? AND sequence >= ? AND chunks IS NULL ORDER BY sequence LIMIT 1";
+        while envelope.is_none() {
+            let sequence = std::mem::take(next_sequence);
+            match self.read_index(|connection| select_rows(connection, clauses, (stream, sequence)))?.pop() {
+                Some(row) => {
+                    *next_sequence = row.location.alias.sequence + 1;
+                    envelope = self.read_row_envelope(&row)?;
+                }
+                None if is_resumed => is_resumed = false,
+                None => break,
+            }
         }
         Ok(envelope.map(|envelope| envelope.header().metadata.source.clone()))
     }

@@ -5,10 +5,11 @@ use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsFd;
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use comfy_table::{Table, presets};
 use jiff::Timestamp;
 use serde::Serialize;
+use tempfile::NamedTempFile;
 
 #[derive(clap::Args)]
 pub struct Output {
@@ -110,4 +111,24 @@ pub fn format_age(age_s: Option<f64>) -> String {
         Some(age_s @ ..172_800.0) => format!("{:.1} h", age_s / 3600.0),
         Some(age_s) => format!("{:.1} d", age_s / 86_400.0),
     }
+}
+
+/// Returns a file to rename to `path` once it is complete, so that a failed or interrupted command leaves no partial one.
+pub fn create_temporary_file(path: &Path) -> Result<NamedTempFile> {
+    let file = tempfile::Builder::new().make_in(path.with_file_name(""), |path| std::fs::File::create_new(path));
+    file.with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Gives the content that `write` produces the name `path` once it is whole and synced. Fails if `path` exists.
+pub fn write_new_file<T>(path: &Path, write: impl FnOnce(&mut dyn Write) -> Result<T>) -> Result<T> {
+    ensure!(!path.exists(), "cannot write {}, which already exists", path.display());
+    let mut file = create_temporary_file(path)?;
+    let result = write(&mut file)?;
+    let persist_file = || {
+        file.as_file().sync_all()?;
+        file.persist_noclobber(path)?;
+        sync_directory(&path.with_file_name("")).inspect_err(|_| drop(std::fs::remove_file(path)))
+    };
+    persist_file().with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(result)
 }

@@ -58,6 +58,9 @@ class Header(Position):
 
 class Observation(Header):
     state: State
+    is_retracted: bool = False
+    is_unconfirmed: bool = False
+    """Its robot is revoked, and the operator has not confirmed it. It may be false, and supersedes nothing."""
     superseded_by: list[str] = []
     """The ids of the unretracted observations, known to this node, that correct this one."""
     has_unknown_corrections: bool = False
@@ -283,6 +286,8 @@ class Page(ObservationCollection[Header]):
     """Part of the listing, in order of arrival at the node."""
 
     retracted_ids: set[str] = set()
+    unconfirmed_ids: set[str] = set()
+    """The features of revoked robots that the operator has not confirmed."""
     superseded_by: dict[str, list[str]] = {}
     """By the id of a feature: the unretracted observations that correct it."""
     ids_with_unknown_corrections: set[str] = set()

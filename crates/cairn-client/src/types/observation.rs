@@ -144,6 +144,12 @@ pub struct Observation {
     #[serde(flatten)]
     pub header: Header,
     pub state: State,
+    /// The operator has retracted it as bad data.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_retracted: bool,
+    /// Its robot is revoked, and the operator has not confirmed it. It may be false, and supersedes nothing.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unconfirmed: bool,
     /// The ids of the unretracted observations, known to this node, that correct this one and are not dated in the future.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub superseded_by: Vec<String>,
@@ -158,13 +164,17 @@ impl<'de> Deserialize<'de> for Observation {
         struct Members {
             state: State,
             #[serde(default)]
+            is_retracted: bool,
+            #[serde(default)]
+            is_unconfirmed: bool,
+            #[serde(default)]
             superseded_by: Vec<String>,
             #[serde(default)]
             has_unknown_corrections: bool,
         }
-        let (header, Members { state, superseded_by, has_unknown_corrections }) =
+        let (header, Members { state, is_retracted, is_unconfirmed, superseded_by, has_unknown_corrections }) =
             deserialize_with_header(deserializer)?;
-        Ok(Self { header, state, superseded_by, has_unknown_corrections })
+        Ok(Self { header, state, is_retracted, is_unconfirmed, superseded_by, has_unknown_corrections })
     }
 }
 
@@ -220,6 +230,9 @@ pub struct Page {
     /// The features that the operator has retracted as bad data.
     #[serde(default)]
     pub retracted_ids: BTreeSet<String>,
+    /// The features of revoked robots that the operator has not confirmed. They may be false, and supersede nothing.
+    #[serde(default)]
+    pub unconfirmed_ids: BTreeSet<String>,
     /// By the id of a feature: the unretracted observations, known to this node, that correct it.
     #[serde(default)]
     pub superseded_by: BTreeMap<String, Vec<String>>,

@@ -74,6 +74,10 @@ pub fn is_retracted(fleet: &Fleet, envelope: &Envelope) -> bool {
     )
 }
 
+pub fn is_unconfirmed(fleet: &Fleet, envelope: &Envelope) -> bool {
+    fleet.retractions.is_unconfirmed(envelope.id().to_prefix(), envelope.alias().stream)
+}
+
 pub fn parse_parameter<T>(
     field: &str,
     text: Option<String>,

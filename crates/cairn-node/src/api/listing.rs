@@ -9,7 +9,8 @@ use cairn_store::{ListingFilter, Store};
 use super::Api;
 use super::archive::{
     CatchUpCheck, DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE, check_caught_up, check_page_readable, convert_bbox,
-    is_page_partial, is_retracted, parse_interval, parse_numbers, parse_parameter, refuse_partial_listing,
+    is_page_partial, is_retracted, is_unconfirmed, parse_interval, parse_numbers, parse_parameter,
+    refuse_partial_listing,
 };
 use super::area_filter::list_area;
 use super::convert::{build_feature, has_unknown_corrections, list_successor_ids};
@@ -62,6 +63,7 @@ pub async fn list_observations(api: Api, Parameters(parameters): Parameters<List
         }
         let resume_cursor = format_listing_cursor(store, page.next_cursor)?;
         let retracted = page.envelopes.iter().filter(|envelope| is_retracted(&snapshot.fleet, envelope));
+        let unconfirmed = page.envelopes.iter().filter(|envelope| is_unconfirmed(&snapshot.fleet, envelope));
         let ids = page.envelopes.iter().map(|envelope| envelope.id());
         let corrections = read_corrections(store, ids.clone(), now)?;
         let uncertain_ids = ids.clone().filter(|id| has_unknown_corrections(&corrections, *id));
@@ -70,6 +72,7 @@ pub async fn list_observations(api: Api, Parameters(parameters): Parameters<List
             r#type: GeoJsonType::FeatureCollection,
             features: page.envelopes.iter().map(|envelope| build_feature(envelope, |header| header)).collect(),
             retracted_ids: retracted.map(|envelope| envelope.id().to_string()).collect(),
+            unconfirmed_ids: unconfirmed.map(|envelope| envelope.id().to_string()).collect(),
             superseded_by: successors.map(|(id, successor_ids)| (id.to_string(), successor_ids)).collect(),
             ids_with_unknown_corrections: uncertain_ids.map(|id| id.to_string()).collect(),
             next_cursor: page.has_more.then(|| resume_cursor.clone()),

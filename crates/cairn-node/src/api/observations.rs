@@ -14,6 +14,7 @@ use cairn_model::storage::StorageClass;
 use cairn_store::{Store, StoreError};
 
 use super::Api;
+use super::archive::{is_retracted, is_unconfirmed};
 use super::body::BodyLimit;
 use super::convert::{convert_header, get_node_name, has_unknown_corrections, list_node_names, list_successor_ids};
 use super::extract::{Parameters, Segment};
@@ -61,9 +62,12 @@ pub async fn get_observation(api: Api, Segment(id): Segment) -> ApiResult<Json<O
     let (state, envelope) = find_envelope(&api.node, id.parse()?).await?;
     let (id, now) = (envelope.id(), api.node.now());
     let corrections = api.node.run_on_store(move |store| read_corrections(store, [id], now)).await??;
+    let fleet = api.node.get_snapshot().fleet.clone();
     Ok(Json(Observation {
         header: convert_header(&envelope),
         state,
+        is_retracted: is_retracted(&fleet, &envelope),
+        is_unconfirmed: is_unconfirmed(&fleet, &envelope),
         superseded_by: list_successor_ids(&corrections, id),
         has_unknown_corrections: has_unknown_corrections(&corrections, id),
     }))

@@ -31,6 +31,12 @@ pub fn list_operator_warnings(snapshot: &Snapshot, node: NodeId, now: Timestamp)
             "only some pages of manifest {number} have arrived; if that lasts, run `cairn fleet pull` and `cairn fleet publish`"
         ));
     }
+    if let ignored_count @ 1.. = snapshot.operator_pages.get_area_count().saturating_sub(fleet.areas.len()) {
+        warnings.push(format!(
+            "{ignored_count} area(s) of the manifest exceed the limits on size or overlap, and cannot be named; replace them with \
+             `cairn fleet update --areas`"
+        ));
+    }
     warnings.extend(fleet.claim_blocker.map(|blocker| {
         match blocker {
             ClaimBlocker::MissingPages => {

@@ -35,6 +35,8 @@ pub struct Assembler {
     is_plan_stale: bool,
     /// Whether the store may have a stream whose source the fleet's retractions lack.
     are_sources_stale: bool,
+    /// By stream without a known source: the `next_sequence` of [`Store::read_stream_source`].
+    source_cursors: HashMap<StreamId, u32>,
     missing_retractions: Option<MissingRetractions>,
     data_directory: PathBuf,
     /// The content of [`SUPERSEDED_FILE`].
@@ -84,6 +86,7 @@ impl Assembler {
             is_fleet_stale: false,
             is_plan_stale: false,
             are_sources_stale: true,
+            source_cursors: HashMap::new(),
             missing_retractions,
             data_directory: data_directory.into(),
             saved_pages,
@@ -252,8 +255,11 @@ impl Assembler {
         for node in BTreeSet::from_iter(self.fleet.retractions.contested_periods.iter().map(|(node, ..)| *node)) {
             for stream in store.list_streams(node)? {
                 if self.fleet.retractions.lacks_source(stream)
-                    && let Ok(Some(source)) = store.read_stream_source(stream).map_err(|error| result = Err(error))
+                    && let Ok(Some(source)) = store
+                        .read_stream_source(stream, self.source_cursors.entry(stream).or_default())
+                        .map_err(|error| result = Err(error))
                 {
+                    self.source_cursors.remove(&stream);
                     Arc::make_mut(&mut self.fleet).retractions.stream_sources.insert(stream, source);
                 }
             }

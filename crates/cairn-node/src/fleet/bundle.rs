@@ -81,6 +81,11 @@ pub fn initialize_data_directory(bundle_directory: &Path) -> Result<()> {
     Ok(Store::initialize(&config.data_directory, &config.name, assembler.get_fleet().nodes[id.index()].role)?)
 }
 
+/// Returns the hash that binds a data directory to the fleet of the bundle in `directory`.
+pub fn read_fleet_hash(directory: &Path) -> Result<blake3::Hash> {
+    Ok(blake3::hash(&read_pem::<CertificateDer>(&directory.join(CA_FILE))?))
+}
+
 fn read_pem<T: PemObject>(path: &Path) -> Result<T> {
     T::from_pem_file(path).with_context(|| format!("cannot read {}", path.display()))
 }

@@ -36,6 +36,8 @@ pub struct HeldPages {
     superseded: Vec<Record>,
     /// The slice that the node applies.
     plan: PageSet,
+    /// As of the last [`Self::merge_manifest`].
+    area_count: usize,
 }
 
 /// Restores the result of [`HeldPages::iter`].
@@ -208,6 +210,11 @@ impl HeldPages {
         self.collect_applied_pages().iter().chain(&self.superseded).cloned().collect()
     }
 
+    /// Returns the number of areas in the last result of [`Self::merge_manifest`], including those beyond the limits.
+    pub fn get_area_count(&self) -> usize {
+        self.area_count
+    }
+
     pub fn get_plan_pages(&self) -> &PageSet {
         &self.plan
     }
@@ -256,7 +263,7 @@ impl HeldPages {
                 needed.push(page.clone());
             }
         }
-        self.superseded = needed;
+        (self.superseded, self.area_count) = (needed, manifest.count_areas());
         Ok(manifest)
     }
 

@@ -320,12 +320,6 @@ impl Manifest {
         Ok(())
     }
 
-    /// Takes what a signing key may change from `source`: the retractions and the areas.
-    pub fn copy_delegable_sections(&mut self, source: &Self) {
-        self.retractions.clone_from(&source.retractions);
-        self.copy_areas(source);
-    }
-
     pub fn find_node(&self, name: &str) -> Result<NodeId> {
         let index = self.members.iter().position(|member| member.name == name);
         Ok(NodeId(index.with_context(|| format!("node {name:?} is not in the manifest"))? as u16))

@@ -1,6 +1,6 @@
 //! The directory's relation to what a station has in force: checking that it descends from that, and catching up.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
@@ -9,8 +9,10 @@ use cairn_model::Timestamp;
 use cairn_model::fleet::NodeId;
 use cairn_model::record::{Audience, Record};
 use cairn_node::fleet::bundle::{MANIFEST_FILE, PLAN_FILE};
+use cairn_node::fleet::delegation::{GENERATION_SPAN, find_generation, is_void};
+use cairn_node::fleet::files::replace_file;
 use cairn_node::fleet::manifest::{Manifest, RetractionTarget};
-use cairn_node::fleet::pages::{PageSet, Section};
+use cairn_node::fleet::pages::{PageSet, Section, read_record_file};
 use cairn_node::fleet::root::get_root_key;
 use cairn_node::fleet::slices::{decode_slice, descends_from, get_first_page, is_plan_complete};
 use cairn_node::fleet::{HeldPages, abbreviate_list};
@@ -20,12 +22,17 @@ use super::changes::set_retracted;
 use crate::beams::write_beams;
 use crate::contacts::write_plan;
 
+/// The manifest from before a pull that has something to warn of, until that pull is complete.
+const INTERRUPTED_FILE: &str = ".manifest-before-pull";
+
 #[derive(Debug, Default)]
 pub struct PullReport {
     /// What the directory's manifest has gained.
     pub pulled_changes: Vec<String>,
     /// What the directory's manifest has, and the station's lacks.
     pub unpublished_changes: Vec<String>,
+    /// The directory's later changes of retractions and areas that have lost to those under a later signing key.
+    pub dropped_changes: Vec<String>,
     /// Nodes that this directory enrolled with an index or a name that another node has. Their bundles are invalid.
     pub conflicting_names: Vec<String>,
     /// The directory's previous plan, if the station's plan did not descend from it.
@@ -122,38 +129,82 @@ impl Operator {
             "the station is still receiving a manifest; try again, or pull from another station"
         );
         let local = if has_manifest { Manifest::decode(&operator.manifest_pages)? } else { in_force.to_manifest()? };
-        let mut report = operator.pull_manifest(&local, &in_force)?;
-        operator.pull_plan(&local, in_force.get_plan_pages(), &mut report)?;
+        let interrupted_path = directory.join(INTERRUPTED_FILE);
+        let original_pages = if interrupted_path.exists() {
+            read_record_file(&interrupted_path, &operator.keys.public_keys)?
+        } else {
+            operator.manifest_pages.clone()
+        };
+        let original = if has_manifest { Manifest::decode(&original_pages)? } else { local.clone() };
+        let mut report = operator.pull_manifest(&local, (&original, &original_pages), &in_force)?;
+        operator.pull_plan(&original, in_force.get_plan_pages(), &mut report)?;
+        if interrupted_path.exists() {
+            std::fs::remove_file(interrupted_path)?;
+        }
         Ok((operator, report))
     }
 
-    fn pull_manifest(&mut self, local: &Manifest, in_force: &HeldPages) -> Result<PullReport> {
+    /// Signs the void pages of areas again, with the lowest number of the present generation. They are no change, so they must
+    /// lose to the areas of any station.
+    fn renew_void_areas(&mut self) -> Result<()> {
+        let generation = self.get_generation();
+        let pages = self.manifest_pages.iter_section(Section::Areas, Audience::All);
+        for page in Vec::from_iter(pages.filter(|page| is_void(page.key, page.version, generation)).cloned()) {
+            let renewed =
+                self.keys.sign_page(page.key, generation * GENERATION_SPAN, &page.body(), &self.manifest_pages)?;
+            self.manifest_pages.insert(renewed);
+        }
+        Ok(())
+    }
+
+    /// `original` is the directory's manifest, or what that was before an interrupted pull.
+    fn pull_manifest(
+        &mut self,
+        local: &Manifest,
+        (original, original_pages): (&Manifest, &PageSet),
+        in_force: &HeldPages,
+    ) -> Result<PullReport> {
         let remote_pages = &in_force.collect_applied_pages();
         let remote = in_force.to_manifest()?;
         let mut merged = local.clone();
-        let has_later_generation =
-            remote_pages.get(get_root_key()).is_some() && in_force.get_generation() > self.get_generation();
-        if has_later_generation {
-            merged.copy_delegable_sections(&remote);
+        let is_later =
+            |generation| remote_pages.get(get_root_key()).is_some() && in_force.get_generation() > generation;
+        if is_later(self.get_generation()) {
+            // A directory that has had a signing key may have pulled a thief's retractions.
+            if self.get_generation() > 0 {
+                merged.retractions.clone_from(&remote.retractions);
+            }
+            merged.copy_areas(&remote);
             self.manifest_pages.retain_pages(|page| !in_force.is_void(page));
         }
         merged.merge_manifest(&remote);
         if has_later_areas(remote_pages, &self.manifest_pages) {
             merged.copy_areas(&remote);
         }
+        let mut dropped_changes = Vec::new();
+        if is_later(find_generation(original_pages)) {
+            let [own_time_s, time_s] =
+                [original_pages, remote_pages].map(|pages| get_area_number(pages).map(get_time_s));
+            dropped_changes = list_dropped_changes(original, &merged, own_time_s > time_s);
+        }
         // The station's numbers can be ahead of this directory's and of the clock.
         let change_number = self.choose_manifest_number().max(remote_pages.get_number() + 1);
         revoke_repeated_names(&mut merged, change_number);
         let is_conflicting = |index: &usize| {
-            let member = &local.members[*index];
+            let member = &original.members[*index];
             let is_same_key =
                 remote.members.get(*index).is_none_or(|other| other.keys.iter().any(|key| member.keys.contains(key)));
             // A published node keeps its index against a pending one.
             let is_kept = merged.members[*index].keys.last() == member.keys.last();
             !(is_same_key || is_kept) || merged.members[*index].name != member.name
         };
-        let conflicting = (0..local.members.len()).filter(is_conflicting);
-        let conflicting_names = conflicting.map(|index| local.members[index].name.clone()).collect();
+        let conflicting = (0..original.members.len()).filter(is_conflicting);
+        let conflicting_names = Vec::from_iter(conflicting.map(|index| original.members[index].name.clone()));
+        let interrupted_path = self.directory.join(INTERRUPTED_FILE);
+        let has_warnings = !conflicting_names.is_empty() || !dropped_changes.is_empty();
+        if has_warnings && !interrupted_path.exists() {
+            replace_file(&interrupted_path, &std::fs::read(self.directory.join(MANIFEST_FILE))?)?;
+        }
         name_contested_periods(&mut merged, local, change_number);
         let unpublished_changes = remote.list_changes(&merged);
         if unpublished_changes.is_empty() {
@@ -164,6 +215,7 @@ impl Operator {
         let report = PullReport {
             pulled_changes: local.list_changes(&merged),
             unpublished_changes,
+            dropped_changes,
             conflicting_names,
             dropped_plan: None,
         };
@@ -172,6 +224,7 @@ impl Operator {
         let local_areas = self.manifest_pages.iter_section(Section::Areas, Audience::All);
         let pages = local_areas.chain(in_force.get_manifest_pages().get(get_root_key())).chain(remote_pages.iter());
         self.manifest_pages = pages.chain(self.manifest_pages.iter()).cloned().collect();
+        self.renew_void_areas()?;
         self.commit_manifest(merged, self.choose_manifest_number())?;
         Ok(report)
     }
@@ -188,8 +241,15 @@ impl Operator {
             if !descends_from(remote_page, local_page)? {
                 let number = local_page.version;
                 let path = self.directory.join(format!("unpublished-plan-{number}.csv"));
-                let (dropped, get_name) =
-                    (self.decode_plan()?, |node: NodeId| local.members[node.index()].name.as_str());
+                let dropped = self.decode_plan()?;
+                let get_name = |node: NodeId| {
+                    local
+                        .members
+                        .get(node.index())
+                        .unwrap_or_else(|| &self.manifest.members[node.index()])
+                        .name
+                        .as_str()
+                };
                 let start = write_plan(&path, dropped.contacts(), get_name)?;
                 File::open(&path)?.sync_all()?;
                 let beams_path = (dropped.beams() != plan.beams())
@@ -212,6 +272,29 @@ fn has_later_areas(remote_pages: &PageSet, local_pages: &PageSet) -> bool {
     let is_new = |page: &Record| local_pages.get(page.key).is_none_or(|own| own != page && own.version <= page.version);
     get_area_number(remote_pages) >= get_area_number(local_pages)
         && remote_pages.iter_section(Section::Areas, Audience::All).any(is_new)
+}
+
+/// Returns the changes of `local` that `merged` lacks although, by the clocks, it has no later ones. Only a warning may rest on that,
+/// because numbers can run ahead of the clock.
+fn list_dropped_changes(local: &Manifest, merged: &Manifest, has_later_areas: bool) -> Vec<String> {
+    let times_s: HashMap<_, _> =
+        merged.retractions.iter().map(|entry| (&entry.target, get_time_s(entry.change_number))).collect();
+    let mut restored = merged.clone();
+    for is_undone in [false, true] {
+        let later = local.retractions.iter().filter(|own| {
+            own.is_undone == is_undone && times_s.get(&own.target) < Some(&get_time_s(own.change_number))
+        });
+        set_retracted(&mut restored, later.map(|entry| entry.target.clone()), !is_undone, 0);
+    }
+    if has_later_areas {
+        restored.copy_areas(local);
+    }
+    merged.list_changes(&restored)
+}
+
+/// Returns the Unix time that `number` follows within its generation.
+fn get_time_s(number: u64) -> u64 {
+    number % GENERATION_SPAN
 }
 
 fn get_area_number(pages: &PageSet) -> Option<u64> {

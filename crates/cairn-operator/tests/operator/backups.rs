@@ -431,3 +431,53 @@ fn pull_itself_writes_the_plan_that_it_replaces() {
     Operator::pull_records(directory.path(), operator.list_records()).unwrap();
     assert_eq!(std::fs::read_to_string(path).unwrap().lines().count(), 1 + 3);
 }
+
+#[test]
+fn undone_confirmations_do_not_count_towards_the_limit() {
+    let (_directory, mut operator) = create_fleet();
+    operator.revoke_node("robot", 0).unwrap();
+    let build_ids = |round: u16| {
+        Vec::from_iter(
+            (0..1024_u16).map(|index| [round, index].map(u16::to_be_bytes).concat().repeat(8).try_into().unwrap()),
+        )
+    };
+    let mut round = 0;
+    while operator.confirm_observations("robot", &build_ids(round)).is_ok() {
+        assert_error(operator.confirm_observations("robot", &[[0xFF; 32]]), "1025 confirmed ids exceed");
+        operator.undo_confirmations("robot", &[]).unwrap();
+        round += 1;
+    }
+    assert!(round >= 10, "round {round}");
+    assert_error(operator.confirm_observations("robot", &build_ids(round)), "no room");
+    operator.confirm_observations("robot", &[]).unwrap();
+}
+
+#[test]
+fn pull_that_has_failed_after_its_manifest_still_names_the_clash_and_replaces_the_plan() {
+    let (directory, mut operator) = create_fleet();
+    operator.set_plan(&build_contacts(0..4)).unwrap();
+    let (backup_directory, mut backup) = copy_directory(directory.path());
+    operator.add_nodes(vec![build_enrolment("other", Role::Robot)]).unwrap();
+    operator.mark_published().unwrap();
+    backup.add_nodes(vec![build_enrolment("late", Role::Robot)]).unwrap();
+    backup
+        .set_plan(&[cairn_model::plan::Contact { node_a: cairn_model::fleet::NodeId(3), ..build_contacts(0..1)[0] }])
+        .unwrap();
+    let obstacle = backup_directory.path().join(format!("unpublished-plan-{}.csv", backup.get_plan_number()));
+    drop(backup);
+    std::fs::create_dir(&obstacle).unwrap();
+    assert!(Operator::pull_records(backup_directory.path(), operator.list_records()).is_err());
+    std::fs::remove_dir(&obstacle).unwrap();
+
+    let (pulled, report) = Operator::pull_records(backup_directory.path(), operator.list_records()).unwrap();
+    assert_eq!(
+        (report.conflicting_names, pulled.get_plan_number()),
+        (vec!["late".to_owned()], operator.get_plan_number())
+    );
+    assert!(std::fs::read_to_string(obstacle).unwrap().contains("late"));
+    drop(pulled);
+    assert_eq!(
+        Operator::pull_records(backup_directory.path(), operator.list_records()).unwrap().1.conflicting_names.len(),
+        0
+    );
+}

@@ -235,6 +235,7 @@ fn node_applies_no_value_of_a_thief_that_the_commands_would_refuse() {
 
     let (fleet, plan) = (station.bundle.assembler.get_fleet(), station.bundle.assembler.get_plan());
     assert_eq!(Vec::from_iter(fleet.areas.iter().map(|area| &area.name)), ["valid"]);
+    assert_eq!(station.bundle.assembler.get_pages().get_area_count(), 3);
     let [start_at, end_at] = [jiff::Timestamp::MIN, jiff::Timestamp::MAX].map(jiff::Timestamp::as_millisecond);
     let expected = [
         Contact { start_at, rate_ab_bps: MAX_RATE_BPS, delay_ms: 3.6e6, loss: 0.0, ..contacts[0] },
@@ -279,7 +280,8 @@ fn old_backup_publishes_nothing_until_a_pull_which_drops_what_a_replaced_key_has
         "not the fleet's current signing key",
     );
     fs::copy(directory.path().join("signing.key"), backup_directory.path().join("signing.key")).unwrap();
-    let (mut pulled, _) = Operator::pull_records(backup_directory.path(), operator.list_records()).unwrap();
+    let (mut pulled, report) = Operator::pull_records(backup_directory.path(), operator.list_records()).unwrap();
+    assert_eq!(report.dropped_changes, [format!("retract observation {}", "02".repeat(32))]);
     assert_eq!(pulled.list_manifest_records(), operator.list_manifest_records());
     pulled.set_plan(&build_contacts(0..5)).unwrap();
     pulled.check_descent(&in_force).unwrap();
@@ -319,4 +321,45 @@ fn root_key_alone_recovers_from_a_station_that_applies_a_thiefs_pages() {
             assert_eq!(publish(&operator)[0], 1498);
         }
     }
+}
+
+#[test]
+fn pull_keeps_the_retractions_of_a_directory_from_before_the_first_delegation_and_reports_its_areas() {
+    let (directory, mut operator) = create_fleet();
+    operator.retract_ids(&[GENUINE_ID, [2; 32]]).unwrap();
+    let backup_directory = copy_files(directory.path());
+    operator.delegate_signing().unwrap();
+    operator.undo_id_retractions(&[GENUINE_ID]).unwrap();
+    let mut backup = Operator::open(backup_directory.path()).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    backup.retract_ids(&[[3; 32]]).unwrap();
+    backup.undo_id_retractions(&[[2; 32]]).unwrap();
+    backup.update_settings(&[], Some(&build_areas(0..5))).unwrap();
+    drop(backup);
+    let (pulled, report) = Operator::pull_records(backup_directory.path(), operator.list_records()).unwrap();
+    assert!(report.dropped_changes.contains(&r#"remove area "area-1999""#.into()), "{report:?}");
+    let mut station = HeldPages::from_iter(operator.list_records());
+    pulled.check_descent(&station).unwrap();
+    pulled.list_manifest_records().into_iter().for_each(|page| _ = station.insert_page(page));
+    let fleet = station.merge_manifest().unwrap().to_fleet().unwrap();
+    assert_eq!((fleet.retractions.id_prefixes, fleet.areas.len()), ([u64::from_be_bytes([3; 8])].into(), 2000));
+}
+
+#[test]
+fn areas_of_a_backup_lose_to_those_of_the_station_after_a_pull_of_the_root_keys_pages() {
+    let (directory, mut operator) = create_fleet();
+    let backup_directory = copy_files(directory.path());
+    operator.delegate_signing().unwrap();
+    operator.update_settings(&[], Some(&build_areas(0..5))).unwrap();
+    let mut records = operator.list_records();
+    records.retain(|page| !is_delegable(page.key));
+    let (mut backup, _) = Operator::pull_records(backup_directory.path(), records).unwrap();
+    (0..4).for_each(|cutoff| backup.revoke_node("satellite", cutoff).unwrap());
+    assert!(backup.check_descent(&HeldPages::from_iter(operator.list_records())).is_err());
+    let area_pages =
+        backup.list_records().into_iter().filter(|page| Section::from_key(page.key) == Some(Section::Areas));
+    assert_eq!(area_pages.map(|page| page.version).max(), Some(GENERATION_SPAN));
+    drop(backup);
+    let (pulled, _) = Operator::pull_records(backup_directory.path(), operator.list_records()).unwrap();
+    assert_eq!(pulled.get_fleet().unwrap().areas.len(), 5);
 }

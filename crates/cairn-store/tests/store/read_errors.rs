@@ -10,6 +10,7 @@ use std::{fs, io};
 
 use cairn_model::fleet::NodeId;
 use cairn_model::item::CHUNK_BYTES;
+use cairn_model::observation::Metadata;
 use cairn_model::storage::StorageClass;
 use cairn_model::transfer::TransferClass;
 use cairn_store::{DurableStep, Notice, Store, StoreError, repair_directory};
@@ -422,4 +423,26 @@ fn zeros_that_a_start_could_not_read_are_no_loss_once_they_are_readable() {
     store.retry_retained_records().unwrap();
     let report = store.read_damage_report().unwrap();
     assert_eq!((report.list_unreported_losses(), report.list_warnings()), (vec![], vec![]));
+}
+
+#[test]
+fn source_of_a_stream_is_found_past_an_unreadable_record() {
+    let (mut disk, failing_end) = (Disk::new(ROBOT), Arc::new(AtomicUsize::new(0)));
+    let end = failing_end.clone();
+    inject_eio(&mut disk, move |range| range.start < end.load(Ordering::SeqCst) as u64);
+    let store = disk.open_store();
+    // The index does not hold envelopes of this size.
+    let samples = [0, 1].map(|sequence| {
+        let metadata = Metadata { properties: format!("{{{:900}}}", ""), ..create_metadata(sequence) };
+        Sample::with_metadata(sequence, 10_000, metadata)
+    });
+    samples.iter().for_each(|sample| drop(put_sample(&store, sample).unwrap()));
+    let (stream, mut next_sequence) = (samples[0].alias().stream, 0);
+    let expected = Some(samples[0].envelope.header().metadata.source.clone());
+
+    failing_end.store(usize::MAX, Ordering::SeqCst);
+    (0..4).for_each(|_| drop(store.read_stream_source(stream, &mut next_sequence).unwrap_err()));
+    failing_end.store(4096, Ordering::SeqCst);
+    store.read_stream_source(stream, &mut next_sequence).unwrap_err();
+    assert_eq!(store.read_stream_source(stream, &mut next_sequence).unwrap(), expected);
 }

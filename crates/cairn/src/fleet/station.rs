@@ -138,7 +138,7 @@ pub fn publish_directory(operator: &mut Operator, connection: &Connection, may_d
     connection.run_requests(Scope::Admin, async |client| {
         let recipient = Recipient::connect(client, operator, true).await?;
         if recipient.in_force.get_generation() == 0 && operator.get_generation() > 0 {
-            require_upgraded_stations(operator, &client.get_fleet().await?.nodes)?;
+            require_upgraded_stations(client, operator).await?;
         }
         let discarded = operator.list_discarded_changes(&recipient.in_force)?;
         ensure!(
@@ -182,6 +182,11 @@ pub fn pull_directory(directory: &Path, connection: &Connection, is_root_only: b
             "warning: this directory enrolled {name:?} with a node index or a name that was already in use; its bundle {} \
              is invalid, so remove it and enrol the node again",
             operator.get_bundle_directory(name).display()
+        );
+    }
+    for change in &report.dropped_changes {
+        eprintln!(
+            "warning: the new signing key has voided this change of the directory; repeat it if it is yours: {change}"
         );
     }
     if let Some(plan) = &report.dropped_plan {

@@ -5,15 +5,20 @@
 //! no signing key, so it takes no plan, retraction or area that one has signed. Such a station would go on claiming without them.
 
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use cairn_client::{FleetNode, Health, Role};
+use cairn_client::{Client, FleetNode, Health, Role};
 use cairn_node::config::Scope;
 use cairn_node::fleet::abbreviate_list;
 use cairn_operator::{Operator, ROOT_KEY_FILE, SIGNING_KEY_FILE};
 
 use crate::connection::Connection;
 use crate::output::{format_table, format_time, format_variant, print_line};
+
+/// A station that has just started reports with its first link.
+const FIRST_REPORT_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct UpgradeArguments {
@@ -44,7 +49,9 @@ pub fn delegate_signing(operator: &mut Operator, directory: &Path, arguments: Up
         let ability =
             "verify a signing key. Those of release 0.4.0 would get no plan, retraction or area that it signs";
         check_upgrades(operator, &reports, arguments.force, ability, verifies_signing_keys)?;
-        require_upgraded_stations(operator, &reports)?;
+        arguments
+            .connection
+            .run_requests(Scope::Read, async |client| require_upgraded_stations(client, operator).await)?;
     }
     operator.delegate_signing()?;
     let [signing_path, root_path] = [SIGNING_KEY_FILE, ROOT_KEY_FILE].map(|name| directory.join(name));
@@ -73,11 +80,19 @@ fn iter_unrevoked<'a>(operator: &'a Operator, reports: &'a [FleetNode]) -> impl 
     })
 }
 
-/// Fails unless each unrevoked station among `reports` verifies a signing key. Nothing overrides that.
-pub fn require_upgraded_stations(operator: &Operator, reports: &[FleetNode]) -> Result<()> {
-    let outdated = iter_unrevoked(operator, reports)
-        .filter(|report| report.role == Role::Station && !report.health.as_ref().is_some_and(verifies_signing_keys));
-    let names = abbreviate_list(&Vec::from_iter(outdated.map(|report| format!("{:?}", report.name))));
+/// Fails unless each unrevoked station of the fleet of `client` verifies a signing key. Nothing overrides that.
+pub async fn require_upgraded_stations(client: &Client, operator: &Operator) -> Result<()> {
+    let deadline = Instant::now() + FIRST_REPORT_TIMEOUT;
+    let names = loop {
+        let reports = client.get_fleet().await?.nodes;
+        let outdated = Vec::from_iter(iter_unrevoked(operator, &reports).filter(|report| {
+            report.role == Role::Station && !report.health.as_ref().is_some_and(verifies_signing_keys)
+        }));
+        if outdated.iter().all(|report| report.health.is_some()) || Instant::now() >= deadline {
+            break abbreviate_list(&Vec::from_iter(outdated.iter().map(|report| format!("{:?}", report.name))));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    };
     ensure!(
         names.is_empty(),
         "nothing was changed, because these stations are not known to verify a signing key, and would certify ground without \

@@ -68,6 +68,8 @@ impl Target {
 #[derive(Clone, Copy)]
 pub enum TimeArgument {
     Absolute(Timestamp),
+    /// The start of a day in UTC.
+    Date(Timestamp),
     /// Counts from the node's clock, which on a test cluster differs from this machine's.
     Relative(SignedDuration),
 }
@@ -81,16 +83,23 @@ impl TimeArgument {
         }
     }
 
+    /// Makes a date stand for its last millisecond.
+    pub fn into_inclusive_end(self) -> Self {
+        let Self::Date(start) = self else { return self };
+        let last_offset = SignedDuration::from_hours(24) - SignedDuration::from_millis(1);
+        Self::Absolute(start.checked_add(last_offset).unwrap_or(start))
+    }
+
     pub async fn resolve_timestamp(self, client: &Client) -> Result<Timestamp> {
         match self {
-            Self::Absolute(time) => Ok(time),
+            Self::Absolute(time) | Self::Date(time) => Ok(time),
             Self::Relative(_) => self.to_timestamp(client.get_status().await?.time),
         }
     }
 
     fn to_timestamp(self, now: Timestamp) -> Result<Timestamp> {
         match self {
-            Self::Absolute(time) => Ok(time),
+            Self::Absolute(time) | Self::Date(time) => Ok(time),
             Self::Relative(duration) => Ok(now.checked_add(duration)?),
         }
     }
@@ -100,9 +109,13 @@ impl FromStr for TimeArgument {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        match (cairn_client::parse_end_time(text).or_else(|_| parse_time(text)), text.parse::<Span>()) {
-            (Ok(time), _) => Ok(Self::Absolute(time)),
-            (_, Ok(span)) => Ok(Self::Relative(span.to_duration(SpanRelativeTo::days_are_24_hours())?)),
+        match (cairn_client::parse_end_time(text), parse_time(text), text.parse::<Span>()) {
+            (Ok(time), ..) => Ok(Self::Absolute(time)),
+            (_, Ok(start), _) => Ok(Self::Date(start)),
+            // The parser of spans would take a time of day, such as 14:30:00, for a duration.
+            (.., Ok(span)) if !text.contains(':') => {
+                Ok(Self::Relative(span.to_duration(SpanRelativeTo::days_are_24_hours())?))
+            }
             _ => bail!(
                 "expected a time with an offset, such as 2027-07-01T12:00:00Z, a date, or a duration, such as 90m"
             ),

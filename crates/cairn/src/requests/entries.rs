@@ -15,7 +15,7 @@ pub struct EntryArguments {
     /// The earliest entry: RFC 3339, or a duration before now such as 6h [default: 24 hours before --until]
     #[arg(long)]
     since: Option<TimeArgument>,
-    /// The latest entry, in the same form [default: now]
+    /// The latest entry, in the same form; a date includes that day [default: now]
     #[arg(long)]
     until: Option<TimeArgument>,
     /// Only the entries of this robot
@@ -54,7 +54,8 @@ pub fn list_entries(arguments: EntryArguments) -> Result<()> {
             Some(time) => time.into_past().resolve_timestamp(client).await.map(Some),
             None => Ok(None),
         };
-        let (since, until) = (resolve_time(since).await?, resolve_time(until).await?);
+        let (since, until) =
+            (resolve_time(since).await?, resolve_time(until.map(TimeArgument::into_inclusive_end)).await?);
         let (poorly_supplied, limit) = (poorly_supplied.then_some(true), Some(limit));
         let parameters = EntryParameters { since, until, robot, area, poorly_supplied, limit };
         output.print_result(&client.list_entries(&parameters).await?, format_entries)

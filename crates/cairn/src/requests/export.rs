@@ -10,17 +10,16 @@ use cairn_node::config::Scope;
 use futures_util::{StreamExt, TryStreamExt};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
-use tempfile::NamedTempFile;
 
 use super::arguments::TimeArgument;
 use crate::connection::Connection;
-use crate::output::{sync_directory, sync_stdout};
+use crate::output::{create_temporary_file, sync_directory, sync_stdout, write_new_file};
 use crate::signals::run_until_signal;
 
 const PAGE_SIZE: usize = 1000;
 const CONCURRENT_DOWNLOAD_COUNT: usize = 8;
 const CSV_HEADER: &str = "id,source,captured_at,kind,lat,lon,radius_m,importance,media_type,size_bytes,payload_hash,\
-    retracted,properties,payload_path,footprint,width_m,supersedes,superseded_by,has_unknown_corrections\n";
+    retracted,properties,payload_path,footprint,width_m,supersedes,superseded_by,has_unknown_corrections,is_unconfirmed\n";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -39,10 +38,10 @@ pub struct Arguments {
     /// Export only positions in this box, in degrees
     #[arg(long, value_name = "WEST,SOUTH,EAST,NORTH", allow_hyphen_values = true)]
     bbox: Option<String>,
-    /// Ignore earlier captures: RFC 3339, or an age such as 6h
+    /// Ignore earlier captures: RFC 3339, a date in UTC, or an age such as 6h
     #[arg(long, value_name = "TIME")]
     since: Option<TimeArgument>,
-    /// Ignore later captures: RFC 3339, or an age such as 6h
+    /// Ignore later captures: RFC 3339, a date in UTC, which includes that day, or an age such as 6h
     #[arg(long, value_name = "TIME")]
     until: Option<TimeArgument>,
     /// Export only this kind
@@ -72,14 +71,14 @@ enum Format {
     Geoparquet,
 }
 
+/// The marks are always present, because some readers take the columns from the first rows.
 #[derive(Serialize)]
 pub struct Row {
     #[serde(flatten)]
     pub header: Header,
     pub retracted: bool,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub is_unconfirmed: bool,
     pub superseded_by: Vec<String>,
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_unknown_corrections: bool,
     /// Relative to the payload directory.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -110,18 +109,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         anyhow::Ok(summary)
     };
     let summary = match path {
-        Some(path) => {
-            ensure!(!path.exists(), "--output {} already exists", path.display());
-            let mut file = create_temporary_file(path)?;
-            let summary = write_export(&mut file)?;
-            let persist_file = || {
-                file.as_file().sync_all()?;
-                file.persist_noclobber(path)?;
-                sync_directory(&path.with_file_name(""))
-            };
-            persist_file().with_context(|| format!("cannot write {}", path.display()))?;
-            summary
-        }
+        Some(path) => write_new_file(path, write_export)?,
         None => {
             match write_export(&mut std::io::stdout().lock()).and_then(|summary| Ok(sync_stdout().map(|()| summary)?)) {
                 Err(error) if error.downcast_ref().map(std::io::Error::kind) == Some(ErrorKind::BrokenPipe) => {
@@ -159,12 +147,6 @@ fn infer_format(path: &Path) -> Result<Format> {
         Some("parquet" | "geoparquet") => bail!("GeoParquet needs an executable with the Cargo feature `archive`"),
         _ => bail!("--output {} does not end in .csv, .geojsonl, .geojsons or .parquet; pass --format", path.display()),
     }
-}
-
-/// Returns a file to rename to `path` once it is complete, so that a failed export leaves no partial one.
-fn create_temporary_file(path: &Path) -> Result<NamedTempFile> {
-    let file = tempfile::Builder::new().make_in(path.with_file_name(""), |path| std::fs::File::create_new(path));
-    file.with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Makes durable the names of the payload files, and of the directories that an export may have created for them.
@@ -229,7 +211,11 @@ async fn build_parameters(client: &Client, arguments: &Arguments) -> Result<List
         Some(time) => time.into_past().resolve_timestamp(client).await.map(|time: Timestamp| time.to_string()),
         None => Ok("..".to_owned()),
     };
-    let interval = format!("{}/{}", format_bound(arguments.since).await?, format_bound(arguments.until).await?);
+    let interval = format!(
+        "{}/{}",
+        format_bound(arguments.since).await?,
+        format_bound(arguments.until.map(TimeArgument::into_inclusive_end)).await?
+    );
     if let Some(name) = &arguments.kind {
         let names: Vec<_> = client.get_fleet().await?.kinds.into_iter().map(|kind| kind.name).collect();
         if !names.contains(name) {
@@ -268,7 +254,7 @@ async fn build_rows(
     payload_directory: Option<&Path>,
     bar: &ProgressBar,
 ) -> Result<Vec<Feature<Row>>> {
-    let Page { features, retracted_ids, superseded_by, ids_with_unknown_corrections, .. } = page;
+    let Page { features, retracted_ids, unconfirmed_ids, superseded_by, ids_with_unknown_corrections, .. } = page;
     let build_row = async |Feature { r#type, id, geometry, properties: header }| {
         let payload_path = match payload_directory {
             Some(directory) => download_payload(client, &header, directory).await?,
@@ -278,7 +264,9 @@ async fn build_rows(
         let superseded_by = superseded_by.get(&id).cloned().unwrap_or_default();
         let (retracted, has_unknown_corrections) =
             (retracted_ids.contains(&id), ids_with_unknown_corrections.contains(&id));
-        let properties = Row { retracted, superseded_by, has_unknown_corrections, header, payload_path };
+        let is_unconfirmed = unconfirmed_ids.contains(&id);
+        let properties =
+            Row { retracted, is_unconfirmed, superseded_by, has_unknown_corrections, header, payload_path };
         Ok(Feature { r#type, id, geometry, properties })
     };
     futures_util::stream::iter(features).map(&build_row).buffered(CONCURRENT_DOWNLOAD_COUNT).try_collect().await
@@ -329,7 +317,8 @@ fn encode_csv(rows: &[Feature<Row>], buffer: &mut Vec<u8>) -> Result<()> {
     // A spreadsheet may also split at semicolons, which media types have. The writer quotes any field with this byte.
     let mut writer = csv::WriterBuilder::new().comment(Some(b';')).from_writer(buffer);
     for Feature {
-        properties: Row { header, retracted, superseded_by, has_unknown_corrections, payload_path }, ..
+        properties: Row { header, retracted, is_unconfirmed, superseded_by, has_unknown_corrections, payload_path },
+        ..
     } in rows
     {
         writer.serialize((
@@ -338,7 +327,7 @@ fn encode_csv(rows: &[Feature<Row>], buffer: &mut Vec<u8>) -> Result<()> {
             (escape_formula(&header.media_type), header.size_bytes, &header.payload_hash, retracted),
             (escape_json_formulas(&serde_json::to_string(&header.properties)?), payload_path),
             (header.footprint.as_ref().map(ToString::to_string), header.width_m),
-            (header.supersedes.join(","), superseded_by.join(","), has_unknown_corrections),
+            (header.supersedes.join(","), superseded_by.join(","), has_unknown_corrections, is_unconfirmed),
         ))?;
     }
     Ok(writer.flush()?)

@@ -12,7 +12,8 @@ const EXPORT_SCHEMA: &str = "
     optional boolean retracted;
     optional binary superseded_by (STRING);
     optional binary payload_path (STRING);
-    optional boolean has_unknown_corrections;";
+    optional boolean has_unknown_corrections;
+    optional boolean is_unconfirmed;";
 
 pub struct ParquetEncoder {
     writer: GeoParquetWriter<Vec<u8>>,
@@ -63,6 +64,7 @@ impl ParquetEncoder {
             Column::from_texts(self.rows.iter().map(|row| Some(row.superseded_by.join(",")))),
             Column::from_texts(self.rows.iter().map(|row| row.payload_path.as_ref())),
             Column::Boolean(self.rows.iter().map(|row| Some(row.has_unknown_corrections)).collect()),
+            Column::Boolean(self.rows.iter().map(|row| Some(row.is_unconfirmed)).collect()),
         ];
         let rows = self.rows.drain(..).map(|row| convert_header(row.header)).collect::<Result<Vec<_>>>()?;
         self.writer.write_row_group(&rows, columns)

@@ -1,15 +1,14 @@
 //! `cairn get`.
 
-use std::fs::File;
-use std::io::{ErrorKind, Write};
-use std::path::{Path, PathBuf};
+use std::io::ErrorKind;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use cairn_client::Observation;
 use cairn_node::config::Scope;
 
 use crate::connection::Connection;
-use crate::output::{Output, format_bytes, format_fields, format_variant, sync_directory, sync_stdout, write_stdout};
+use crate::output::{Output, format_bytes, format_fields, format_variant, sync_stdout, write_new_file, write_stdout};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -35,20 +34,17 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
                 return sync_stdout()
                     .or_else(|error| if error.kind() == ErrorKind::BrokenPipe { Ok(()) } else { Err(error.into()) });
             }
-            write_new_file(path, &payload).with_context(|| format!("cannot write {}", path.display()))?;
+            write_new_file(path, |file| {
+                file.write_all(&payload).with_context(|| format!("cannot write {}", path.display()))
+            })?;
         }
         arguments.output.print_result(&observation, format_observation)
     })
 }
 
-/// Leaves either the whole payload, synced, or no file.
-fn write_new_file(path: &Path, payload: &[u8]) -> std::io::Result<()> {
-    let mut file = File::create_new(path)?;
-    let result = file.write_all(payload).and_then(|()| file.sync_all());
-    result.and_then(|()| sync_directory(&path.with_file_name(""))).inspect_err(|_| drop(std::fs::remove_file(path)))
-}
-
-fn format_observation(Observation { header, state, superseded_by, has_unknown_corrections }: &Observation) -> String {
+fn format_observation(observation: &Observation) -> String {
+    let Observation { header, state, is_retracted, is_unconfirmed, superseded_by, has_unknown_corrections } =
+        observation;
     let mut fields = vec![
         ("id", header.id.clone()),
         ("state", format_variant(state)),
@@ -66,5 +62,7 @@ fn format_observation(Observation { header, state, superseded_by, has_unknown_co
     fields.extend(header.supersedes.iter().map(|id| ("supersedes", id.clone())));
     fields.extend(superseded_by.iter().map(|id| ("superseded by", id.clone())));
     fields.extend(has_unknown_corrections.then(|| ("superseded by", "possibly unknown corrections".into())));
+    fields.extend(is_retracted.then(|| ("retracted", "yes".into())));
+    fields.extend(is_unconfirmed.then(|| ("unconfirmed", "yes, from a revoked robot".into())));
     format_fields(fields)
 }

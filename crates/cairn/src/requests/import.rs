@@ -7,7 +7,7 @@
 //! - an index or a status that lists what its files lack, or the marker `quarantine/records-missing`;
 //! - a manifest that has diverged from the station's, with changes that the station lacks. Repeat the listed changes,
 //!   and publish;
-//! - a data disk that is absent or unused, or no file `generation`;
+//! - a data disk that is absent, unused or the station's own, or no file `generation`;
 //! - an archive and a lost index, unless that archive, with its `cairn-archive.json`, is among the sources;
 //! - an index that is lost or lacks commits, unless the records add up to their total size in `generation`. Releases up
 //!   to 0.3.0 wrote no total.
@@ -112,6 +112,12 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     let result = arguments.connection.run_requests(Scope::Admin, async |client| {
         let status = client.get_status().await?;
         ensure!(status.role == Role::Station, "node {:?} is not a station", status.node);
+        for directory in sources.iter().filter_map(|source| source.find_running_directory(&status.node)) {
+            summary.problem_count += 1;
+            eprintln!(
+                "skipped: {directory:?} is the station's own data directory; import the old disk's directory itself"
+            );
+        }
         #[cfg(feature = "archive")]
         for problem in offer_archived_manifests(client, &sources, &mut manifests).await? {
             summary.problem_count += 1;
@@ -179,6 +185,13 @@ impl Source {
         return Ok(vec![Self::Archive(cairn_archive::Location::parse(text, Path::new(""), None, None)?)]);
         #[cfg(not(feature = "archive"))]
         bail!("{text} is an archive, and this executable was built without the Cargo feature `archive`");
+    }
+
+    /// Returns this data directory if the node `name` is running on it.
+    fn find_running_directory(&self, name: &str) -> Option<&Path> {
+        let Self::DataDirectory(directory) = self else { return None };
+        let store = Extraction::new(directory);
+        (store.read_node_name()? == name && store.is_in_use()).then_some(directory)
     }
 
     /// Returns `None` unless this is an archive with a readable claim.
@@ -347,7 +360,9 @@ async fn import_findings<T: Send + 'static>(
     let import_finding = async |finding| match finding {
         Finding::Observation { envelope, payload } => import_observation(client, *envelope, payload).await,
         Finding::Damage(problem) => Ok(Outcome::Skipped(problem)),
-        Finding::Absent(ListedPayload { id: Some(id), .. }) if is_held(client, &id.to_string()).await? => {
+        Finding::Absent(ListedPayload { id: Some(id), .. })
+            if is_held(client, &id.to_string()).await? == Some(true) =>
+        {
             Ok(Outcome::AlreadyHeld)
         }
         Finding::Absent(ListedPayload { is_packed: true, .. }) => Ok(Outcome::OnlyInArchive),
@@ -373,17 +388,20 @@ async fn import_findings<T: Send + 'static>(
     reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
-/// Returns whether the station's disk has the payload. Its index and its page cache may have a copy that is damaged or gone.
-async fn is_held(client: &Client, id: &str) -> Result<bool> {
+/// Returns whether the station's disk has the payload, or `None` if the station cannot tell, as in an outage of its archive. Its index
+/// and its page cache may have a copy that is damaged or gone.
+async fn is_held(client: &Client, id: &str) -> Result<Option<bool>> {
     match async { client.get_uncached_payload(&client.get_observation(id).await?.header).await }.await {
-        Err(error) if error.get_status() == Some(404) => Ok(false),
-        result => Ok(result.map(|_| true)?),
+        Err(error) if error.get_status() == Some(404) => Ok(Some(false)),
+        Err(error) if matches!(error.get_status(), Some(500 | 503)) => Ok(None),
+        result => Ok(result.map(|_| Some(true))?),
     }
 }
 
 async fn import_observation(client: &Client, envelope: Envelope, payload: Bytes) -> Result<Outcome> {
     let id = envelope.id().to_string();
-    if is_held(client, &id).await? {
+    let was_held = is_held(client, &id).await?;
+    if was_held == Some(true) {
         return Ok(Outcome::AlreadyHeld);
     }
     let (range, hashes) = (0..payload.len() as u32, ChunkHashes::for_payload(&payload));
@@ -393,11 +411,17 @@ async fn import_observation(client: &Client, envelope: Envelope, payload: Bytes)
     loop {
         match client.import_observation(body.clone()).await {
             Ok(true) => return Ok(Outcome::Imported),
+            Ok(false) if was_held.is_none() => {
+                return Ok(Outcome::Skipped(format!("id {id}: the station lists it, and cannot read its copy")));
+            }
             Ok(false) => return Ok(Outcome::AlreadyHeld),
             Err(error) if error.get_status() == Some(507) && Instant::now() < deadline => {
                 tokio::time::sleep(FULL_STATION_RETRY_DELAY).await;
             }
             Err(error) if error.get_status() == Some(400) => return Ok(Outcome::Skipped(format!("id {id}: {error}"))),
+            Err(error) if was_held.is_none() && matches!(error.get_status(), Some(500 | 503)) => {
+                return Ok(Outcome::Skipped(format!("id {id}: {error}")));
+            }
             Err(error) => return Err(error.into()),
         }
     }

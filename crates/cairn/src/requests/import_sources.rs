@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use cairn_node::config::Config;
 use cairn_node::fleet::CONFIG_FILE;
+use cairn_node::fleet::bundle::read_fleet_hash;
 use cairn_store::{ArchiveBinding, Extraction};
 
 const BUNDLED_DATA_DIRECTORY: &str = "data";
@@ -74,12 +75,14 @@ pub fn find_data_directories(path: &Path, problems: &mut Vec<String>) -> Result<
     match config_path.try_exists()?.then(|| Config::load(&config_path)) {
         Some(Ok(Config { name, data_directory, .. })) => {
             // The path that a bundle had on its node may lead to another node's directory on this machine.
-            let owner = Extraction::new(&data_directory).read_node_name();
-            if Extraction::is_data_directory(&data_directory)? && owner.is_none_or(|owner| owner == name) {
+            let store = Extraction::new(&data_directory);
+            let is_foreign = store.read_node_name().is_some_and(|owner| owner != name)
+                || read_fleet_hash(path).is_ok_and(|hash| store.has_other_fleet(&hash));
+            if Extraction::is_data_directory(&data_directory)? && !is_foreign {
                 candidates.push(data_directory);
             } else if std::path::absolute(&data_directory)? != std::path::absolute(&candidates[1])? {
                 problems.push(format!(
-                    "data_directory {data_directory:?} of {config_path:?} has no store of node {name:?}; import that \
+                    "data_directory {data_directory:?} of {config_path:?} has no store of node {name:?} of that fleet; import that \
                      disk's directory itself"
                 ));
             }

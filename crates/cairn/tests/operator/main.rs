@@ -7,6 +7,7 @@ mod beams;
 mod billed_links;
 mod choice;
 mod copied_keys;
+mod exports;
 mod files;
 mod footprints;
 mod mistakes;

@@ -20,7 +20,7 @@ async fn a_failed_sync_of_any_output_fails_the_command() {
         (vec!["export", "-o", "all.csv"], ".tmp".to_owned()),
         (vec!["export", "--payloads", "payloads"], format!("payloads/{}/", &id[..2])),
         (vec!["export"], "stdout".into()),
-        (vec!["get", &id, "-o", "payload"], "payload".into()),
+        (vec!["get", &id, "-o", "payload"], ".tmp".into()),
         (vec!["get", &id, "-o", "-"], "stdout".into()),
     ];
     for (arguments, failing_prefix) in cases {
@@ -41,4 +41,21 @@ async fn a_failed_sync_of_any_output_fails_the_command() {
             assert_eq!(output.status.success(), !is_failing, "{arguments:?}: {output:?}");
         }
     }
+}
+
+/// The limit on the size of files kills the command in the middle of its write.
+#[tokio::test]
+async fn a_killed_get_leaves_no_file_under_the_name_of_its_output() {
+    let directory = tempfile::tempdir().unwrap();
+    let robot = start_robot(directory.path(), 1 << 30, Command::new(BINARY));
+    let id = put_payload(&robot.build_client(), vec![1; 100_000]).await.unwrap();
+    let path = directory.path().join("payload");
+    let run_get = |limit: &str| {
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!(r#"ulimit -c 0; ulimit -f {limit}; exec "$@""#), "sh", BINARY, "get", &id, "-o"]);
+        command.arg(&path).args(["--url", &robot.url, "--token", &robot.token]).output().unwrap().status
+    };
+    assert!(run_get("8").code().is_none() && !path.exists());
+    assert!(run_get("unlimited").success());
+    assert_eq!(fs::read(&path).unwrap(), [1; 100_000]);
 }

@@ -288,3 +288,34 @@ fn import_fails_for_a_zeroed_segment_of_the_previous_release_whose_index_is_lost
     let (is_success, output) = run_import(&robot, &north);
     assert!(!is_success && output.contains("may lack records"), "{output}");
 }
+
+#[test]
+fn import_fails_if_the_configured_directory_is_that_of_a_successor_or_of_the_station_itself() {
+    let directory = tempfile::tempdir().unwrap();
+    let (north, robot) = prepare_import(directory.path());
+    let (is_success, output) = run_import(&directory.path().join("north"), &north);
+    assert!(!is_success && output.contains("the station's own data directory"), "{output}");
+
+    drop(NodeProcess::start(&robot));
+    let disk = directory.path().join("disk");
+    fs::rename(robot.join("data"), &disk).unwrap();
+    edit_config(&robot, |config| config["data_directory"] = disk.to_str().unwrap().into());
+    assert!(run_import(&robot, &north).0);
+    fs::create_dir_all(robot.join("data/segments")).unwrap();
+    fs::copy(get_release_directory("6ddc201").join("fleet/ca.crt"), robot.join("ca.crt")).unwrap();
+    let (is_success, output) = run_import(&robot, &north);
+    assert!(!is_success && output.contains("of that fleet"), "{output}");
+}
+
+#[test]
+fn import_goes_on_past_the_observations_that_are_in_an_unreachable_archive() {
+    let directory = tempfile::tempdir().unwrap();
+    let [robot, south] = ["robot", "south"].map(|name| copy_bundle(RELEASE, name, directory.path()));
+    let archive = directory.path().join("detached");
+    drop(NodeProcess::start(&south));
+    fs::rename(south.join("archive"), &archive).unwrap();
+    let south = NodeProcess::start(&south);
+    let (is_success, output) =
+        run_on_bundle("import", &archive, &[robot.to_str().unwrap(), "--url", &south.url, "--token", &south.token]);
+    assert!(!is_success && output.contains("skipped: id ") && !output.contains("Imported 0 "), "{output}");
+}

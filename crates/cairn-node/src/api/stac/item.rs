@@ -7,7 +7,7 @@ use cairn_store::StoredCorrection;
 use serde::Serialize;
 
 use super::{GEOJSON, JSON, Link, Origin, STAC_VERSION, format_collection_path};
-use crate::api::archive::is_retracted;
+use crate::api::archive::{is_retracted, is_unconfirmed};
 use crate::api::convert::{build_feature, has_unknown_corrections, list_successor_ids};
 
 const FILE_EXTENSION: &str = "https://stac-extensions.github.io/file/v2.1.0/schema.json";
@@ -40,6 +40,8 @@ struct Properties {
     importance: f64,
     #[serde(rename = "cairn:retracted")]
     retracted: bool,
+    #[serde(rename = "cairn:is_unconfirmed")]
+    is_unconfirmed: bool,
     #[serde(rename = "cairn:properties")]
     properties: cairn_client::Properties,
     #[serde(rename = "cairn:footprint", skip_serializing_if = "Option::is_none")]
@@ -79,6 +81,7 @@ pub fn build_item(origin: &Origin, fleet: &Fleet, envelope: &Envelope, correctio
         radius_m: header.radius_m,
         importance: header.importance,
         retracted: is_retracted(fleet, envelope),
+        is_unconfirmed: is_unconfirmed(fleet, envelope),
         properties: header.properties,
         footprint: header.footprint,
         width_m: header.width_m,

@@ -161,6 +161,10 @@ impl Manifest {
         areas.into_iter().enumerate().filter(|(index, _)| !excess.contains(index)).map(|(_, area)| area).collect()
     }
 
+    pub fn count_areas(&self) -> usize {
+        self.areas.len()
+    }
+
     pub fn copy_areas(&mut self, source: &Self) {
         self.areas.clone_from(&source.areas);
     }

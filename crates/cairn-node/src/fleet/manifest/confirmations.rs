@@ -7,12 +7,15 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::fleet::{NodeId, Retractions, Role, UnconfirmedSource};
+use cairn_model::record::MAX_RECORD_BYTES;
 use prost::Message;
 
 use super::{Manifest, MemberEntry};
 
-/// Keeps the page of settings below about 100 KB.
+/// Of the ids that are confirmed at one time.
 const MAX_CONFIRMATION_COUNT: usize = 1024;
+/// Undone confirmations stay in the page of settings. This leaves room for undoing the others, and for those of whole robots.
+const MAX_SETTINGS_BYTES: usize = MAX_RECORD_BYTES / 8 * 7;
 
 #[derive(Clone, PartialEq, Message)]
 pub struct ConfirmationEntry {
@@ -109,12 +112,19 @@ impl Manifest {
         added.retain(|entry| valid_keys.binary_search(&entry.get_key()).is_err());
         merge_confirmations(&mut self.settings.confirmations, &added);
         // A confirmation of all observations is always possible, and there is at most one for each robot.
-        let id_count = self.settings.confirmations.iter().filter(|entry| !entry.id.is_empty()).count();
-        ensure!(
-            id_count <= MAX_CONFIRMATION_COUNT || added.iter().all(|entry| entry.id.is_empty()),
-            "{id_count} confirmed ids exceed the limit of {MAX_CONFIRMATION_COUNT}; confirm the whole robot, and retract \
-             its false observations"
-        );
+        if added.iter().any(|entry| !entry.id.is_empty()) {
+            let id_count = self.iter_valid_confirmations().filter(|entry| !entry.id.is_empty()).count();
+            ensure!(
+                id_count <= MAX_CONFIRMATION_COUNT,
+                "{id_count} confirmed ids exceed the limit of {MAX_CONFIRMATION_COUNT}; undo some, or confirm the whole robot and \
+                 retract its false observations"
+            );
+            ensure!(
+                self.settings.encoded_len() <= MAX_SETTINGS_BYTES,
+                "the manifest has no room for more ids beside its {} undone confirmations",
+                self.iter_undone_confirmations().count()
+            );
+        }
         Ok(())
     }
 
