@@ -123,8 +123,8 @@ class Sequence:
     def __init__(self, seed, directory, stack):
         self.random, self.files, self.earlier = random.Random(seed), directory / "files", directory / "earlier"
         self.robot, self.reference = Robot(directory / "robot", stack), Robot(directory / "reference", stack)
-        # With both its ledger and its disk lost, nothing on a robot names what the stations have.
-        self.loss_steps = [self.rebuild_index, self.delete_ledger if seed % 3 else self.replace_disk]
+        # Only the ledger has the ids that the disk has lost, and the new path of a moved file.
+        self.loss_steps = [self.delete_ledger] if seed % 3 else [self.replace_disk, self.move_file]
         self.options = self.random.choice([[], ["--max-payload-bytes", "6000"]])
         # By path: the hour of its capture, and the numbers of the contents that it has had with that.
         self.versions, self.last_number = {}, 0
@@ -187,6 +187,18 @@ class Sequence:
             copy_file(path, self.earlier / str(self.draw_number()))
             self.write_capture(path)
 
+    def move_file(self, path):
+        """A file that is also rewritten between two runs would be one deleted file and one new file."""
+        if self.check_ingest():
+            copy_file(path, directory := self.files / f"moved-{self.draw_number()}")
+            for it in [path, *list_auxiliary_paths(path)]:
+                it.unlink(missing_ok=True)
+            self.versions[directory / path.name] = self.versions.pop(path)
+            self.check_ingest()
+
+    def ingest_path(self, path):
+        self.robot.run_ingest([path], self.options)
+
     def kill_ingest(self, _path):
         self.robot.run_ingest([self.files], self.options, self.random.randrange(8))
 
@@ -231,6 +243,7 @@ class Sequence:
     def run_steps(self):
         edits = [self.edit_sidecar] * 4 + [self.replace_content] * 2 + [self.kill_ingest] * 2
         steps = [*edits, self.edit_world_file, self.delete_sidecar, self.add_copy, self.reuse_name, *self.loss_steps]
+        steps += [self.ingest_path, self.rebuild_index]
         assert self.check_ingest()
         for _ in range(STEP_COUNT):
             step, path = self.random.choice(steps), self.random.choice(list(self.versions))
