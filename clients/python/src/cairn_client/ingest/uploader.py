@@ -65,11 +65,8 @@ class FileUpload:
         self.check_same_capture(ground)
         recipe = self.compute_recipe(ground)
         self.adopt_legacy_pieces(recipe, ground)
-        for entry in self.ledger.list_entries(self.file.content_tag):
-            self.entries.setdefault((entry.recipe, entry.kind, entry.key), []).append(entry)
         self.put_tiles()
-        pieces = [it for it in self.ledger.list_entries(self.file.content_tag) if it.recipe == recipe]
-        pieces = [it for it in pieces if not it.is_superseded]
+        pieces = [it for it in self.load_entries() if it.recipe == recipe and not it.is_superseded]
         kept_ids = {*self.ids, *(it.id for it in pieces)}
         if self.kind in DEFAULT_KINDS:
             self.outdated_entries = self.correction.list_outdated_entries(self.file_time_ms, kept_ids)
@@ -79,6 +76,13 @@ class FileUpload:
         for entry in (it for it in pieces if it.kind == PROPERTIES_KIND):
             self.put_properties(entry)
         return self.build_result()
+
+    def load_entries(self) -> list[Entry]:
+        """Each step calls this, because another process may have put some meanwhile."""
+        self.entries, entries = {}, self.ledger.list_entries(self.file.content_tag)
+        for entry in entries:
+            self.entries.setdefault((entry.recipe, entry.kind, entry.key), []).append(entry)
+        return entries
 
     def check_same_capture(self, ground: Ground | None) -> None:
         """--captured-at gives one time to many captures, so on other ground it does not identify a correction."""
@@ -157,9 +161,11 @@ class FileUpload:
             self.ids += result.ids
         else:
             tiles: Iterable[tuple[str, Product]] = self.iter_tiles()
+            self.load_entries()
             if self.list_outdated_tiles([]):
                 # No tile may supersede one that a later tile equals.
                 tiles = list(tiles)
+                self.load_entries()
                 equal_entries = (self.find_entry(recipe, product.kind, WHOLE_KEY) for recipe, product in tiles)
                 self.outdated_entries = self.list_outdated_tiles(it.id for it in equal_entries if it)
             for recipe, product in tiles:
