@@ -209,6 +209,13 @@ def test_coarse_tile_opens_no_gap_inside_a_footprint(site, has_older_survey, gap
     assert site.find_passable([(x, 10) for x in np.arange(50, 70, 0.5)]).all()
 
 
+def test_coarse_tile_opens_no_strip_that_a_node_takes_for_covered(site):
+    site.put_raster(create_flat_heights(20, 20), 24, 5)
+    for left in 0, 42.5:
+        site.put_raster(create_flat_heights(60, 40), 1, 1, (left, 0))
+    assert site.find_passable([(41.2, 30), (41.2, 80)]).tolist() == [False, True]
+
+
 def test_newer_tiles_replace_an_older_one_also_at_their_seam(site):
     site.put_raster(create_pit_heights(), 2)
     for left in -200, 28:
@@ -270,6 +277,20 @@ def test_sparse_outskirts_of_a_dense_cloud_are_coarse(steps_m):
     assert fine_ranges_m.max() < 57
     assert (fine_ranges_m < 50).sum() > 0.99 * np.pi * 50**2
     assert list_known_centres(tiles).shape[1] > 0.95 * 160**2
+
+
+def test_cloud_marks_narrow_troughs_between_its_cells(site):
+    def compute_heights(xs):
+        return 300 + 0.22 * np.sin(xs * 2 * np.pi / 5.3)
+
+    xs, ys = np.random.default_rng(2).uniform(0, 100, (2, 50_000))
+    site.put_tiles(iter_cloud_tiles(*(site.origin @ (xs, ys)), compute_heights(xs), CRS(UTM_6N)), 1)
+    points = np.random.default_rng(3).uniform(5, 95, (1000, 2))
+    is_steep = np.abs(compute_heights(points[:, 0] + 1) - compute_heights(points[:, 0] - 1)) / 2 > np.tan(
+        np.radians(10)
+    )
+    # No slope exceeds the limit by over 1.5°. Without sharpening and overlaps, 0.58 are passable.
+    assert site.find_passable(points[is_steep]).mean() < 0.15
 
 
 @pytest.mark.parametrize("distance_m", [300, 1500])

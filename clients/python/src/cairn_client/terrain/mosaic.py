@@ -34,6 +34,8 @@ FETCH_THREAD_COUNT = 4
 MAX_REDUNDANT_TILE_COUNT = 8
 # Ground that is this far inside the footprints of fine tiles is not their margin.
 FOOTPRINT_RIM_M = MAX_EXCESS_M + 1
+# A node takes a narrower gap between footprints for covered.
+MAX_HIDDEN_GAP_M = 2
 UNCONFIRMED_CAUSE = "its robot is revoked, and the operator has not confirmed it"
 
 
@@ -190,8 +192,8 @@ class Mosaic:
     def _block_gaps(self, fine_tiles: list[RankedHeader]) -> None:
         """Keep coarse tiles out of gaps inside fine ones, where a footprint may hide a tile that is not on board."""
         footprints = (self._frame.project_footprint(tile) for tile in fine_tiles)
-        polygons = [geometry.buffer(distance_m) for geometry, distance_m in footprints]
-        ground = self._convert_to_cells(shapely.union_all(polygons).buffer(-FOOTPRINT_RIM_M))
+        polygons = [geometry.buffer(distance_m + MAX_HIDDEN_GAP_M / 2) for geometry, distance_m in footprints]
+        ground = self._convert_to_cells(shapely.union_all(polygons).buffer(-FOOTPRINT_RIM_M - MAX_HIDDEN_GAP_M / 2))
         if not ground.is_empty:
             window = clip_window(np.reshape(ground.bounds, (2, 2)), self._shape)
             self._is_blocked[window] |= self._coverage.find_gaps(window, ground)
