@@ -1,5 +1,7 @@
 # Terrain tiles and the map
 
+Partly superseded by [map-coverage](map-coverage.md), [filled lakes](filled-lake-is-passable.md) and [the slopes of clouds](cloud-slopes-miss-steep-cells.md).
+
 ## Problem
 
 Nothing turned observations into a map. A test as a robot's engineer needed 54 lines and five libraries, and its mosaic of scans with vertical errors of 0.5 m had 5,913

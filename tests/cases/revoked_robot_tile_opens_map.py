@@ -54,7 +54,9 @@ with Fleet(get_base_port(19720), quotas, contacts) as fleet:
     put_tile("robot-0", -7200, SCANNED_LON, GENTLE_GRADIENT)
     steep_id = put_tile("robot-1", -3600, SCANNED_LON + 0.0005, 1)
     put_tile("robot-1", -3600, UNSCANNED_LON, GENTLE_GRADIENT)
-    require_setup(fleet.wait_until(lambda: read_costs() == [LETHAL_COST, GENTLE_COST], 600), "robot-1's tiles in the map")
+    require_setup(
+        fleet.wait_until(lambda: read_costs() == [LETHAL_COST, GENTLE_COST], 600), "robot-1's tiles in the map"
+    )
     require_setup(fleet.wait_until_saved("robot-0"), "robot-0's tile on the stations")
     check_change(["revoke", "robot-1", "--cutoff", format_time(-60), "--force"], [GENTLE_COST, UNKNOWN_COST])
     check_change(["confirm", "robot-1", steep_id], [LETHAL_COST, UNKNOWN_COST])
