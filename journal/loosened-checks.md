@@ -72,7 +72,7 @@ By a model that wrote none of these changes. A verdict rests on reading unless i
 
 ## A last reading of the checker and the audit
 
-Two models that wrote none of it read the changes since 0.4.0, for about two minutes each. They ran nothing, and read neither the specification nor the router. **Their concerns are open.**
+Two models that wrote none of it read the changes since 0.4.0, for about two minutes each. They ran nothing, and read neither the specification nor the router. The next section settles their concerns.
 
 | Change | Verdict |
 | --- | --- |
@@ -81,3 +81,17 @@ Two models that wrote none of it read the changes since 0.4.0, for about two min
 | c873a6f6, 30f36f4e, 2ea3a9e7 | As strict, or stricter. The audit no longer uses an unconfirmed archive. |
 | 24b17f2e | One station's loss excuses a full satellite, although the docstring and the evidence have two. |
 | 6fc22b00 | `list_retractions` excuses later manifests without evidence that they arrived. `check_saved_hazards` excuses one lost index with another holder's loss, although payloads survive a lost index. Neither is confirmed as right. |
+
+## Those concerns, settled
+
+A design review (a model) read the code in full, and a developer (a model) made the changes.
+
+| Concern | Verdict |
+| --- | --- |
+| `list_retractions` excuses later manifests | **Too wide, and [fixed](audit-excuses.md).** With a stolen key, the thief's manifest excused a quarter of all hazards at nodes that never got it. |
+| `check_saved_hazards` excuses a lost index | **Wrong, and fixed.** It excused exactly the bug of two losses. |
+| One station's loss excuses a full satellite | **Right.** One loss can return copies to custody, and the excuse can hide only lateness. The docstring was wrong. |
+| Rule B's margin of 10 ms | **Sound,** by reading. Rounding adds at most 1 ms a hop, and the margin only lowers the bound. Reservations and [destroyed copies](route-through-a-wiped-disk.md) only delay arrivals, and the fixed route uses no copy that is ever removed. |
+| NaN in `find_transfer_end` | **Unreachable.** It needs a piece of a contact without air time, and outages are removed first. `build_offer` now asserts that. |
+
+The six remaining expected failures of `open_failures.rs` accepted any violation of their rule. Each now needs its bug's signature, such as the size of the payload or of the delay, and the same run must keep the rule without the bug's trigger.
