@@ -69,7 +69,9 @@ pub fn list_divergences(scenario: &Scenario, simulation: &Simulation) -> Vec<Fin
         let is_waiting = !status.awaited_stations.is_empty() || scenario.iter_role(Role::Station).any(has_only_copy);
         let awaits_only_dead = is_waiting && status.awaited_stations.iter().all(is_dead);
         if status.is_catching_up && !awaits_only_dead && !is_full {
-            divergences.push(Finding { rule: "still catching up", example: name.to_owned() });
+            let awaited = Vec::from_iter(status.awaited_stations.iter().map(|station| scenario.get_name(*station)));
+            let example = format!("{name}: awaits {awaited:?}, unrecovered_count {}", status.unrecovered_count);
+            divergences.push(Finding { rule: "still catching up", example });
         }
         if hidden_count.is_none() {
             let example = format!("{name}: item_count {}, intact {}", status.item_count, summary.intact.len());

@@ -9,7 +9,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, RngExt};
 
 use super::faults::choose_duration_s;
-use super::permanent::can_spare_node;
+use super::permanent::{can_spare_node, is_disabled};
 use super::regions::Regions;
 use super::stressors::choose_offset_s;
 use crate::scenario::{Fault, FaultKind, Scenario};
@@ -130,7 +130,8 @@ impl<R: Rng> IncidentInjector<'_, R> {
     /// Kills `station` for cycles. If the fleet can spare it, it may stay dead, and the operator may then revoke it.
     fn add_death(&mut self, station: NodeId, start_s: f64) {
         let cycle_s = self.scenario.settings.cycle_s;
-        if !(can_spare_node(self.scenario, station) && self.random.random_bool(0.6)) {
+        if !(can_spare_node(self.scenario, station) && self.random.random_bool(0.6) && self.has_regional_peer(station))
+        {
             let end_s = start_s + self.random.random_range(1.0..2.0 * MAX_FAULT_CYCLES) * cycle_s;
             return self.add_fault(station, start_s..end_s, FaultKind::Kill);
         }
@@ -139,6 +140,15 @@ impl<R: Rng> IncidentInjector<'_, R> {
             let revoked_s = start_s + choose_duration_s(self.scenario, self.random);
             self.add_fault(station, revoked_s..f64::INFINITY, FaultKind::Revoke);
         }
+    }
+
+    /// Returns whether another station of its region works to the end. The region's satellite would otherwise depend on a
+    /// crosslink, over which no station serves intents: `open_failures.rs` shows that.
+    fn has_regional_peer(&self, station: NodeId) -> bool {
+        let mut peers = self.scenario.iter_role(Role::Station).filter(|peer| *peer != station);
+        peers.any(|peer| {
+            self.regions[peer.index()] == self.regions[station.index()] && !is_disabled(self.scenario, peer)
+        })
     }
 
     /// Restarts `station`, mostly after a loss. Its clock may then be wrong, or read about `cut_s`.

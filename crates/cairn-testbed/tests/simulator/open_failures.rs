@@ -137,6 +137,16 @@ fn multicasts_stay_within_the_volume_of_a_pass() {
     assert!(violation.is_none(), "a pass exceeds its volume: {violation:?}");
 }
 
+/// The only station that the robot's satellite meets is revoked, and a crosslink leads to the others.
+#[test]
+#[should_panic(expected = "an intent is starved behind a crosslink")]
+fn intent_is_served_through_a_satellite_that_reaches_stations_only_over_a_crosslink() {
+    let matches_bug = |_: &Scenario, example: &str| example.contains("of robot-1");
+    let rule = "intent starved while the archive could serve it";
+    let violation = find_bug("behind-a-crosslink", rule, matches_bug, |scenario| scenario.faults.clear());
+    assert!(violation.is_none(), "an intent is starved behind a crosslink: {violation:?}");
+}
+
 /// A route could reach station-2 at 3,596 s and leave it at 12,593 s, but that station is wiped at 5,172 s.
 #[test]
 fn checker_reports_no_route_from_a_wiped_copy() {
