@@ -67,7 +67,13 @@ pub fn list_divergences(scenario: &Scenario, simulation: &Simulation) -> Vec<Fin
             status.is_some() && is_unreadable(scenario, station) && !intact.is_subset(&surviving)
         };
         let is_waiting = !status.awaited_stations.is_empty() || scenario.iter_role(Role::Station).any(has_only_copy);
-        let awaits_only_dead = is_waiting && status.awaited_stations.iter().all(is_dead);
+        // A later station may need the dead one for its admission, and compares state with none before that.
+        let may_lack_admission = |station: &NodeId| {
+            status.awaited_stations.iter().any(is_dead)
+                && [node, *station].iter().any(|it| scenario.find_enrolment_s(*it) > 0.0)
+        };
+        let awaits_only_dead =
+            is_waiting && status.awaited_stations.iter().all(|it| is_dead(it) || may_lack_admission(it));
         if status.is_catching_up && !awaits_only_dead && !is_full {
             let awaited = Vec::from_iter(status.awaited_stations.iter().map(|station| scenario.get_name(*station)));
             let example = format!("{name}: awaits {awaited:?}, unrecovered_count {}", status.unrecovered_count);

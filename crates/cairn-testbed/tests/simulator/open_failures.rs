@@ -147,6 +147,16 @@ fn intent_is_served_through_a_satellite_that_reaches_stations_only_over_a_crossl
     assert!(violation.is_none(), "an intent is starved behind a crosslink: {violation:?}");
 }
 
+/// The station finds the payload corrupt when it sends it, and has it again 2 s later.
+#[test]
+#[should_panic(expected = "a repaired payload is not sent")]
+fn station_sends_a_repaired_payload_in_the_pass_in_which_it_found_it_corrupt() {
+    let matches_bug = |_: &Scenario, example: &str| example.contains("from station-0 to robot-1");
+    let violation =
+        find_bug("repaired-payload", "first payload after 20 s", matches_bug, |scenario| scenario.faults.clear());
+    assert!(violation.is_none(), "a repaired payload is not sent: {violation:?}");
+}
+
 /// A route could reach station-2 at 3,596 s and leave it at 12,593 s, but that station is wiped at 5,172 s.
 #[test]
 fn checker_reports_no_route_from_a_wiped_copy() {
