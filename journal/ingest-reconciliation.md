@@ -26,7 +26,8 @@ Replacing would meet the aim in each of these cases, but could silently destroy 
 
 ## What the seeded test found
 
-Its oracle is a first ingest on a second robot. In 200 sequences of 14 steps, no state with status 0 differed from it. One failed a further check, that a lost ledger causes no put:
+Its oracle is a first ingest on a second robot. In 200 sequences of 14 steps, no state with status 0 differed from it. In one, the first ingest itself wrongly refused a copy with a world file of its own as one that had lost its sidecar; that is fixed.
+Three failed a further check, that a lost ledger causes no put:
 a header names one path, so an observation that had passed to a copy was withdrawn and put again. Avoiding that needs the hashes of all files before the first put, so it stays, and that check now excludes copies.
 
 Two watches with contradicting options and a ledger each replace each other's tiles, because each now sees the other's. One gives up after five rounds.

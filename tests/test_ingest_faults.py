@@ -174,6 +174,17 @@ def test_files_of_one_name_and_time_in_two_directories_replace_only_themselves(f
         assert right in list_current_headers(client)
 
 
+@pytest.mark.filterwarnings("ignore::rasterio.errors.NotGeoreferencedWarning")
+def test_a_copy_with_another_world_file_needs_no_sidecar(fleet, files):
+    for name, east_m in [("a", 0), ("b", 1000)]:
+        write_raster(files / f"{name}.tif", create_heights(20, 20), None)
+        (files / f"{name}.tfw").write_text(f"1\n0\n0\n-1\n{ORIGIN.c + east_m}\n{ORIGIN.f}\n")
+    write_sidecar(files / "a.tif", importance=0.5)
+    with fleet.start_node("rover") as client:
+        fleet.run_ingest(*TIME_OPTION)
+        assert list_names(client) == ["a.tif", "b.tif"]
+
+
 def test_one_option_time_does_not_make_a_capture_of_other_ground_a_correction(fleet, files):
     path = write_photo(files / "a.jpg", gps_tags={})
     with fleet.start_node("rover") as client:

@@ -88,14 +88,17 @@ def check_sidecar_kept(correction: FileCorrection, results: dict[str, Result]) -
     file = correction.file
     if file.has_sidecar or not file.is_correctable:
         return
+    entries = correction.destination.ledger.list_entries(file.content_tag)
     legacy_recipes = {
         it.recipe
-        for it in correction.destination.ledger.list_entries(file.content_tag)
+        for it in entries
         if it.recipe.startswith(LEGACY_PREFIX) and not it.is_superseded
         if it.kind in DEFAULT_KINDS and it.kind not in TILE_KINDS
     }
     had_legacy_sidecar = legacy_recipes and LEGACY_PREFIX + file.compute_legacy_settings_hash() not in legacy_recipes
-    if had_legacy_sidecar or any(result.has_sidecar_members for result in results.values()):
+    # A copy that still has its sidecar differs by another auxiliary file, and so has observations of its own.
+    sidecar_hashes = {settings_hash for settings_hash, result in results.items() if result.has_sidecar_members}
+    if had_legacy_sidecar or sidecar_hashes - {copy.settings_hash for copy in correction.list_copies(entries)}:
         raise CopyConflictError(
             "its content is stored with a sidecar, but it now has none. Restore that, or write {} to "
             f"{correction.path}.json to store it without"
