@@ -106,6 +106,9 @@ pub struct Health {
     /// The index of the source that uses most of the node's full table of headers.
     #[prost(uint32, optional, tag = "65")]
     pub crowding_source: Option<u32>,
+    /// The indexes of the peers whose links the node refuses for their release.
+    #[prost(uint32, repeated, tag = "66")]
+    pub outdated_peers: Vec<u32>,
     #[prost(uint64, required, tag = "10")]
     pub cache_bytes: u64,
     /// `None` if the driver has set none, as in a simulation.

@@ -55,7 +55,7 @@ pub struct CompletenessMark {
     pub gaps: Vec<Gap>,
 }
 
-/// Whose states a station had when it made a claim. Release 0.4.0 neither states nor repeats it.
+/// Whose states a station had when it made a claim.
 #[derive(Clone, PartialEq, Eq, prost::Message)]
 pub struct ClaimBasis {
     /// The stations whose states the claim may lack.
@@ -123,7 +123,7 @@ pub struct HeaderExtent {
     pub latest_at: Timestamp,
     #[prost(fixed64, repeated, tag = "4")]
     pub zones: Vec<u64>,
-    /// See [`Gap::bounds`]. Release 0.4.0 leaves it out.
+    /// See [`Gap::bounds`]. A list that release 0.4.0 has stored lacks it.
     #[prost(message, optional, tag = "9")]
     pub bounds: Option<Bounds>,
 }
@@ -144,7 +144,7 @@ impl HeaderExtent {
     }
 }
 
-/// Headers that a station knows of, and whose payloads it lacks.
+/// Headers that a station knows of, and whose payloads it lacks. Tag 3 is reserved.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct PendingHeaders {
     #[prost(message, required, tag = "1")]
@@ -152,10 +152,6 @@ pub struct PendingHeaders {
     /// Empty if they would exceed the size limit of a station's list. `extent` may then cover several sources.
     #[prost(message, required, tag = "2")]
     pub aliases: EncodedAliasSet,
-    /// The entry names no header. It says that the station's full table declines those of `extent.source` up to
-    /// `extent.latest_at`, so the other stations list the pending ones. Only release 0.4.0 sets it.
-    #[prost(bool, tag = "3")]
-    pub is_declined: bool,
 }
 
 /// Returns the `since` that excludes those of `gaps` that can have a header which touches `region`, if there are any.

@@ -1,7 +1,6 @@
 //! Where and of what a node lacks headers, so that a shortage on one ground fails no check on another.
 //!
-//! A claim merges its gaps into at most 16. A missing correction counts for every kind, within about 240 km. Through a
-//! node of 0.4.0, a gap counts on all ground.
+//! A claim merges its gaps into at most 16. A missing correction counts for every kind, within about 240 km.
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;

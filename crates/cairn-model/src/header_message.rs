@@ -10,8 +10,7 @@ use crate::message::Message;
 
 /// The sequence numbers in one [`AliasWord`].
 pub const WORD_BITS: u32 = u64::BITS;
-/// Identifies [`crate::header_codec::CompactBatch`], the only format of [`HeaderBatch::content`]. Release 0.4.0 assumes
-/// another format if a message omits this value.
+/// Identifies [`crate::header_codec::CompactBatch`], the only format of [`HeaderBatch::content`].
 pub const COMPACT_ENCODING: u32 = 1;
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -103,13 +102,13 @@ pub struct HeaderRequest {
     #[prost(fixed64, required, tag = "22")]
     pub filtering_digest: u64,
     /// The requester gets no claim from a node with a later manifest, so no claim reaches a node that lacks the manifest under
-    /// which it was made. Release 0.4.0 leaves it out.
+    /// which it was made.
     #[prost(uint64, optional, tag = "30")]
     pub manifest_number: Option<u64>,
     /// From a station: pending headers that it knows of and lacks. It needs them at any age.
     #[prost(message, optional, tag = "23")]
     pub missing_aliases: Option<EncodedAliasSet>,
-    /// The requester reads [`HeaderClaim::gaps`] and [`HeaderClaim::conditional_history`]. Release 0.4.0 leaves it out.
+    /// Always true: release 0.5.0 states gaps only then. Earlier releases leave it out, and are refused for that.
     #[prost(bool, tag = "15")]
     pub reads_gaps: bool,
     /// From a robot: the ground that it is on or enters next. Its history goes first, and has its own limits.
@@ -235,12 +234,12 @@ pub struct HeaderClaim {
     /// From a robot: the claim covers only these zones.
     #[prost(message, optional, tag = "11")]
     pub zones: Option<GridIndexList>,
-    /// Always [`crate::completeness::COMPLETENESS_VERSION`], which release 0.4.0 requires.
+    /// Always [`crate::completeness::COMPLETENESS_VERSION`].
     #[prost(uint32, tag = "12")]
     pub version: u32,
     #[prost(message, optional, tag = "13")]
     pub basis: Option<ClaimBasis>,
-    /// What the claim does not cover, whatever `kinds` and the history say. Only with [`HeaderRequest::reads_gaps`].
+    /// What the claim does not cover, whatever `kinds` and the history say.
     #[prost(message, repeated, tag = "14")]
     pub gaps: Vec<Gap>,
     #[prost(message, repeated, tag = "15")]

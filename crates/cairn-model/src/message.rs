@@ -31,6 +31,8 @@ pub enum ProtocolError {
     InvalidRange(#[from] FieldError),
     #[error("a reply with {0} statuses matches no outstanding offer")]
     UnexpectedReply(usize),
+    #[error("it runs release 0.4.0 or earlier, with which this release does not link; upgrade it to 0.5.0 or later")]
+    OutdatedRelease,
     #[error("{name} {value} exceeds the limit of {limit}")]
     LimitExceeded { name: &'static str, value: usize, limit: usize },
 }

@@ -434,7 +434,8 @@ impl Driver {
                 }
             }
             Action::CloseLink { peer, reason } => {
-                tracing::warn!(peer = peer.0, reason, "closing the link after a protocol error");
+                let name = self.handle.get_snapshot().fleet.nodes.get(peer.index()).map(|member| member.name.clone());
+                tracing::warn!(peer = peer.0, name, reason, "closing the link after a protocol error");
                 self.remove_link(peer, &reason);
             }
             Action::AcceptTransfers { peer } => {

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
-use cairn_model::completeness::CompletenessMarks;
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::{Fleet, NodeId, Retractions};
 use cairn_model::gap::{Bounds, Gap, insert_gap};
@@ -25,7 +24,7 @@ use crate::change::Change;
 use crate::error::Result;
 use crate::index::corrections::find_corrections;
 use crate::index::header_blocks::{BlockInsertion, SummaryInsertion, find_block, visit_tile_summaries};
-use crate::index::headers::{HeaderChange, HeaderRows, find_envelopes_by_prefix, read_completeness};
+use crate::index::headers::{HeaderChange, HeaderRows, find_envelopes_by_prefix};
 use crate::index::summaries::{find_latest_capture, list_recent_aliases};
 use crate::store::Store;
 
@@ -301,9 +300,5 @@ impl Store {
         let headers = encoded.into_iter().filter_map(|bytes| Envelope::parse(bytes.into()).ok());
         let envelopes = headers.filter(|envelope| envelope.id() == id).chain(self.find_envelopes(id)?);
         Ok(envelopes.map(|envelope| envelope.alias()).collect())
-    }
-
-    pub fn read_completeness_marks(&self) -> Result<CompletenessMarks> {
-        self.read_index(read_completeness)
     }
 }

@@ -68,6 +68,7 @@ pub fn build_health(services: &Services, role: &dyn RoleHandler, driver_report: 
         position: services.location.get_position(),
         header_format: Some(GROUPED_HEADER_FORMAT.into()),
         crowding_source: services.headers.find_crowding_source().map(|source| source.0.into()),
+        outdated_peers: services.headers.outdated_peers().iter().map(|peer| peer.0.into()).collect(),
         lost_count: role.list_lost(services).len() as u64 + unidentified_loss_count,
         plan_expires_at: context.config.plan.find_coverage_end(context.fleet(), context.id(), context.now),
         cache_bytes: inventory.get_cache_bytes() + releasable_bytes,

@@ -75,12 +75,10 @@ impl HistoryDemand {
     }
 
     /// Returns the members of `index` that can concern this demand, and that are neither in `known` nor held by the robot.
-    /// The holdings count only if the peer `reads_conditions`.
     pub fn list_lacking<'a>(
         &mut self,
         index: &'a HeaderIndex,
         known: &AliasSet,
-        reads_conditions: bool,
         resolution: Resolution,
     ) -> Vec<(BlockKey, &'a HeaderBlock, u64)> {
         let spans = index.collect_spans(&self.zones);
@@ -92,9 +90,7 @@ impl HistoryDemand {
             bits != 0
                 && bits & block.select_shared_bits() & self.select_bits(block, |_| true) & !select_near_bits() != 0
         };
-        self.is_conditional = reads_conditions
-            && !self.holdings.is_empty()
-            && !index.iter_overlapping(&unheld).any(has_distant_correction);
+        self.is_conditional = !self.holdings.is_empty() && !index.iter_overlapping(&unheld).any(has_distant_correction);
         self.unsent.clear();
         let lacking = if self.is_conditional { unheld } else { spans }.difference(known);
         let select_lacking = |(key, block, lacking_bits): (BlockKey, &'a HeaderBlock, u64)| {

@@ -38,8 +38,8 @@ use cairn_model::completeness::{
     COMPLETENESS_VERSION, ClaimBasis, ClaimBounds, CompletenessMark, HeaderExtent, KindSince, UNLIMITED_SINCE,
 };
 use cairn_model::fleet::{NodeId, Role};
-use cairn_model::gap::{Gap, has_gap_in_tile, insert_gap};
-use cairn_model::grid::{Resolution, Tile};
+use cairn_model::gap::{Gap, insert_gap};
+use cairn_model::grid::Tile;
 use cairn_model::header_block::HeaderBlock;
 use cairn_model::header_message::{GridIndexList, HeaderClaim};
 use cairn_model::value::{KindSet, MAX_KIND_COUNT};
@@ -136,16 +136,6 @@ pub fn exclude_gaps(kinds: &mut [KindSince], gaps: &[Gap]) {
         let own_gaps = gaps.iter().filter(|gap| KindSet(gap.kinds).contains_index(entry.kind as usize));
         entry.since = own_gaps.map(|gap| gap.since).fold(entry.since, Timestamp::max);
     }
-}
-
-/// Makes `claim` true for a peer that reads neither gaps nor conditions.
-pub fn remove_gaps(claim: &mut HeaderClaim, resolution: Resolution) {
-    let gaps = std::mem::take(&mut claim.gaps);
-    exclude_gaps(&mut claim.kinds, &gaps);
-    exclude_gaps(&mut claim.declared_kinds, &gaps);
-    let tiles = claim.history_tiles.iter().flat_map(GridIndexList::iter);
-    claim.history_tiles = GridIndexList::new(tiles.filter(|tile| !has_gap_in_tile(&gaps, Tile(*tile), resolution)));
-    claim.conditional_history.clear();
 }
 
 fn remove_history(claim: &mut HeaderClaim) {

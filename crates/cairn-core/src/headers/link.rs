@@ -19,7 +19,6 @@ use cairn_model::zone::Zone;
 use prost::Message as _;
 
 use super::backlog::{DemandedHistory, HistoryDemand};
-use super::claims::remove_gaps;
 use super::history::merge_history_tiles;
 use super::index::HeaderIndex;
 use super::queue::{Arrival, HeaderQueue, PeerAliases, PeerRequest};
@@ -323,7 +322,6 @@ impl HeaderLink {
             distinct_kinds: peer_kinds,
             all_kinds: rules.get_all_kinds(),
             resolution: rules.resolution(),
-            reads_gaps: part.reads_gaps,
             demands: self.sender.as_mut().map(|sender| sender.queue_mut().take_demands()).unwrap_or_default(),
         };
         let mut queue = HeaderQueue::new(table.index(), request);
@@ -419,7 +417,7 @@ impl HeaderLink {
         let sender = self.sender.as_mut().filter(|sender| may_claim && sender.may_claim(rules, now))?;
         let own = table.build_claim(rules, sender.queue().request().distinct_kinds, sender.history_tiles(), now)?;
         let mut claim = sender.poll_claim(own, table.index(), now)?;
-        let PeerRequest { scope, reads_gaps, .. } = sender.queue().request();
+        let scope = &sender.queue().request().scope;
         if self.settings.peer_role == Role::Robot {
             // Only the declared zones get headers of any age.
             let is_declared = |tile: &u64| {
@@ -432,9 +430,6 @@ impl HeaderLink {
             {
                 *tiles = GridIndexList::new(tiles.iter().flat_map(GridIndexList::iter).filter(is_declared));
             }
-        }
-        if !reads_gaps {
-            remove_gaps(&mut claim, rules.resolution());
         }
         Some(build_message(sender.request_id(), rules, HeaderBody::Claim(claim)).into_bytes())
     }

@@ -42,7 +42,7 @@ use cairn_model::alias::{AliasSet, StreamId};
 use cairn_model::completeness::{HeaderExtent, KindSince, PendingHeaders, find_renumbered_kinds};
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::header_block::get_header_allocated_bytes;
-use cairn_model::header_message::{HeaderBatch, HeaderBody, HeaderMessage};
+use cairn_model::header_message::{HeaderBatch, HeaderBody, HeaderMessage, HeaderRequest};
 use cairn_model::header_storage::{HeaderQuota, HeaderWrite, RestoredHeaders, WrittenHeaders};
 use cairn_model::item::Item;
 use cairn_model::message::ProtocolError;
@@ -122,6 +122,8 @@ pub struct HeaderExchange {
     unheard_stations: Vec<NodeId>,
     /// By peer. They wait for [`HeaderTable::has_deletion_backlog`], so that no flood outruns a full station's deletions.
     acknowledgements: BTreeMap<NodeId, Action>,
+    /// See [`Self::outdated_peers`].
+    outdated_peers: BTreeSet<NodeId>,
     actions: Vec<Action>,
 }
 
@@ -150,6 +152,7 @@ impl HeaderExchange {
             history_timer: Timer::default(),
             unheard_stations: Vec::new(),
             acknowledgements: BTreeMap::new(),
+            outdated_peers: BTreeSet::new(),
             actions: Vec::new(),
         }
     }
@@ -158,6 +161,7 @@ impl HeaderExchange {
     /// renumbers kinds, the caller has closed all links.
     pub fn set_fleet(&mut self, fleet: &Fleet, held: &AliasSet) {
         self.table.remove_revoked_lists(fleet);
+        self.outdated_peers.retain(|peer| fleet.get_role(*peer).is_some());
         let previous = std::mem::replace(&mut self.rules, HeaderRules::new(fleet));
         if previous == self.rules {
             return;
@@ -283,6 +287,11 @@ impl HeaderExchange {
         is_crowding.then_some(source)
     }
 
+    /// Returns the peers whose latest request since this start was refused with [`ProtocolError::OutdatedRelease`].
+    pub fn outdated_peers(&self) -> &BTreeSet<NodeId> {
+        &self.outdated_peers
+    }
+
     /// Returns the space that the table takes from the payloads' capacity.
     pub fn get_excess_bytes(&self) -> u64 {
         self.settings.quota.get_excess_bytes(self.table.get_allocated_bytes())
@@ -389,6 +398,13 @@ impl HeaderExchange {
     ) -> Result<(), ProtocolError> {
         let peer_kinds = KindSet(message.distinct_kinds);
         let HeaderMessage { request_id, body, .. } = message;
+        if let Some(HeaderBody::Request(HeaderRequest { is_last: true, reads_gaps, .. })) = body {
+            if !reads_gaps {
+                self.outdated_peers.insert(peer);
+                return Err(ProtocolError::OutdatedRelease);
+            }
+            self.outdated_peers.remove(&peer);
+        }
         self.apply_clock_reading(now);
         let new_id = self.generate_id();
         let Some(link) = self.links.get_mut(&peer) else { return Ok(()) };

@@ -12,7 +12,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
 use cairn_model::completeness::{HeaderExtent, PendingHeaders};
 use cairn_model::fleet::{Fleet, NodeId};
@@ -24,7 +23,6 @@ use prost::Message as _;
 
 use super::index::HeaderIndex;
 use super::rules::HeaderRules;
-use crate::timer::Timer;
 
 /// The sources share this many entries equally, and each has at least one. Beyond its share, a source's neighbouring
 /// entries are merged, so a gap covers more zones and capture times than it must.
@@ -33,7 +31,6 @@ const MAX_ENTRY_COUNT: usize = 256;
 const MAX_ZONE_COUNT: usize = 1024;
 /// Keeps a station's summary below the size limit of a record.
 const MAX_PUBLISHED_BYTES: usize = MAX_RECORD_BYTES / 2;
-const DECLINED_REVIEW_PERIOD_MS: i64 = 60_000;
 
 #[derive(Clone)]
 struct Entry {
@@ -77,7 +74,7 @@ impl Entry {
     }
 
     fn to_encoded(&self) -> PendingHeaders {
-        PendingHeaders { extent: self.extent.clone(), aliases: self.aliases.to_encoded(), is_declined: false }
+        PendingHeaders { extent: self.extent.clone(), aliases: self.aliases.to_encoded() }
     }
 }
 
@@ -142,9 +139,6 @@ pub struct PendingList {
     needs_check: bool,
     /// What each other station has published.
     station_lists: BTreeMap<NodeId, Vec<PendingHeaders>>,
-    /// The headers that [`Self::review_declined`] has made candidates.
-    reviewed: AliasSet,
-    declined_timer: Timer,
     /// The aliases of the unretracted `entries`.
     listed: AliasSet,
     published: Vec<PendingHeaders>,
@@ -231,7 +225,6 @@ impl PendingList {
             }
         }
         self.station_lists.insert(station, list);
-        self.declined_timer = Timer::default();
         true
     }
 
@@ -239,31 +232,6 @@ impl PendingList {
     pub fn remove_revoked_lists(&mut self, fleet: &Fleet) {
         self.station_lists
             .retain(|station, _| fleet.nodes.get(station.index()).is_none_or(|member| !member.is_revoked));
-    }
-
-    /// Lists the pending headers of `index` that a full station of release 0.4.0 declines. `held` has some of this
-    /// station's payloads.
-    pub fn review_declined(&mut self, index: &HeaderIndex, held: &AliasSet, now: Timestamp) {
-        if !self.declined_timer.poll(now, DECLINED_REVIEW_PERIOD_MS) {
-            return;
-        }
-        let mut declined_until = BTreeMap::new();
-        for PendingHeaders { extent, .. } in self.station_lists.values().flatten().filter(|entry| entry.is_declined) {
-            let until = declined_until.entry(extent.get_source()).or_insert(extent.latest_at);
-            *until = extent.latest_at.max(*until);
-        }
-        let previous = std::mem::take(&mut self.reviewed);
-        for stream in index.iter_streams() {
-            let Some(until) = declined_until.get(&stream.source()) else { continue };
-            for (key, block) in index.iter_range(stream, 0..u32::MAX).filter(|(_, it)| it.content.earliest_at <= *until)
-            {
-                let header_bits = block.content.get_header_bits();
-                self.reviewed.set_word(stream, key.index, header_bits);
-                if header_bits & !(held.get_word(stream, key.index) | previous.get_word(stream, key.index)) != 0 {
-                    self.add_block(key, block.content.clone());
-                }
-            }
-        }
     }
 
     pub fn request_check(&mut self) {
@@ -328,11 +296,7 @@ impl PendingList {
         let entries = self.entries.iter().chain(&self.candidate_entries);
         let lacking = entries.filter(|entry| !entry.aliases.difference(index.known()).is_empty());
         // Nothing shows that this station has the headers that another has had no space to name.
-        let unnamed = self
-            .station_lists
-            .values()
-            .flatten()
-            .filter(|entry| entry.aliases.streams.is_empty() && !entry.is_declined);
+        let unnamed = self.station_lists.values().flatten().filter(|entry| entry.aliases.streams.is_empty());
         let extents = lacking.map(|entry| &entry.extent).filter(|extent| !is_retracted(extent, rules));
         let gaps: Arc<[_]> = extents.chain(unnamed.map(|entry| &entry.extent)).cloned().collect();
         let has_changed = gaps != self.gaps;

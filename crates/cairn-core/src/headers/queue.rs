@@ -95,8 +95,6 @@ pub struct PeerRequest {
     /// Those of this node's manifest.
     pub all_kinds: KindSet,
     pub resolution: Resolution,
-    /// See [`cairn_model::header_message::HeaderRequest::reads_gaps`].
-    pub reads_gaps: bool,
     /// From a station to a satellite: those of the robots that the satellite will pass.
     pub demands: Vec<HistoryDemand>,
 }
@@ -236,12 +234,11 @@ impl HeaderQueue {
 
     /// The demand that lacks least goes first, so that few robots wait for any one.
     fn add_demanded_history(&mut self, index: &HeaderIndex) {
-        let PeerRequest { peer, aliases, limits, distinct_kinds, resolution, reads_gaps, demands, .. } =
-            &mut self.request;
+        let PeerRequest { peer, aliases, limits, distinct_kinds, resolution, demands, .. } = &mut self.request;
         let PeerAliases::Known(known) = aliases else { return };
         for demand in demands {
             let mut words = Vec::new();
-            for (key, block, lacking_bits) in demand.list_lacking(index, known, *reads_gaps, *resolution) {
+            for (key, block, lacking_bits) in demand.list_lacking(index, known, *resolution) {
                 let obsolete_bits = lacking_bits & select_obsolete_bits(block, &limits.obsolete_until, *resolution);
                 self.exclusions.obsolete.record_omission(block.collect_kinds(obsolete_bits), block.latest_at);
                 let bits = lacking_bits & !obsolete_bits & block.get_sufficient_bits(*distinct_kinds);
@@ -398,8 +395,7 @@ impl HeaderQueue {
         lists_skipped: bool,
         history: &mut ByPriority<Vec<HistoryWord>>,
     ) {
-        let PeerRequest { scope, limits, pending, distinct_kinds, all_kinds, resolution, reads_gaps, .. } =
-            &self.request;
+        let PeerRequest { scope, limits, pending, distinct_kinds, all_kinds, resolution, .. } = &self.request;
         let correction_bits = block.select_possible_corrections(*resolution);
         let (latest_at, distinct_bits) = (block.latest_at, block.select_kind_bits(*distinct_kinds));
         let (unusable_bits, mut skipped_bits) = (block.summary_bits & distinct_bits, 0);
@@ -457,8 +453,7 @@ impl HeaderQueue {
             has_declared |= is_zone_requested && priority >= Priority::Declared;
         }
         let is_history = word.priority >= Priority::Declared && latest_at <= limits.history_until;
-        let lacks_obsolete =
-            || has_declared && *reads_gaps && self.select_obsolete(index, key, block) & lacking_bits != 0;
+        let lacks_obsolete = || has_declared && self.select_obsolete(index, key, block) & lacking_bits != 0;
         if is_history || (word.sent_bits == 0 && lists_skipped && lacks_obsolete()) {
             let words = if word.priority == Priority::Next { &mut history.next } else { &mut history.declared };
             return words.push(HistoryWord { key, bits: word.sent_bits });
@@ -527,7 +522,7 @@ impl HeaderQueue {
     /// The queue goes on excluding these aliases, because the peer may decline to record them.
     fn add_obsolete(&self, content: &mut BatchContent, index: &HeaderIndex, key: BlockKey, block: &HeaderBlock) {
         let bits = self.select_obsolete(index, key, block) & self.select_unknown_bits(key);
-        if bits != 0 && self.request.reads_gaps {
+        if bits != 0 {
             content.obsolete.push(key.to_word(bits));
             content.obsolete_until.record_omission(block.collect_kinds(bits), block.latest_at);
             content.obsolete_until.insert_all(index.obsolete().until());

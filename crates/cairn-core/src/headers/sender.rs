@@ -23,7 +23,7 @@ pub struct HeaderSender {
     request_id: u32,
     retraction_digest: u64,
     filtering_digest: u64,
-    manifest_number: Option<u64>,
+    manifest_number: u64,
     queue: HeaderQueue,
     batch_count: u32,
     /// What is left of the request's `max_bytes`.
@@ -49,7 +49,7 @@ impl HeaderSender {
             request_id,
             retraction_digest: request.retraction_digest,
             filtering_digest: request.filtering_digest,
-            manifest_number: request.manifest_number,
+            manifest_number: request.manifest_number.unwrap_or_default(),
             queue,
             batch_count: 0,
             remaining_bytes: request.max_bytes.and_then(|bytes| bytes.try_into().ok()).unwrap_or(usize::MAX),
@@ -152,7 +152,7 @@ impl HeaderSender {
         let (source_count, queued_bytes) = self.queue.measure_recent();
         let exceeds_request = self.last_claim.is_none() && queued_bytes > self.remaining_bytes;
         let is_overdue = exceeds_request || has_elapsed(now, self.waiting_since, CLAIM_PERIOD_MS);
-        source_count == 0 || (source_count <= MAX_UNSENT_SOURCE_COUNT && is_overdue && self.queue.request().reads_gaps)
+        source_count == 0 || (source_count <= MAX_UNSENT_SOURCE_COUNT && is_overdue)
     }
 
     /// Returns whether the queue permits a claim, and the peer means the same by a claim as this node. A peer with other
@@ -163,7 +163,7 @@ impl HeaderSender {
             && rules.distinct_kinds().0 & !self.queue.request().distinct_kinds.0 == 0
             && self.retraction_digest == rules.compute_retraction_digest()
             && self.filtering_digest == rules.filtering_digest()
-            && self.manifest_number.is_none_or(|number| number >= rules.manifest_number())
+            && self.manifest_number >= rules.manifest_number()
     }
 
     /// Returns what the peer may conclude from this node's claim `own`. Returns `None` if that says no more than the last

@@ -620,7 +620,6 @@ impl HeaderTable {
     /// Lists, on a station, the pending headers that are past half of their retention. The other stations then hear of
     /// each before the exchange stops carrying it. `held` has some of the station's payloads.
     pub fn review_pending(&mut self, held: &AliasSet, rules: &HeaderRules, now: Timestamp) {
-        self.pending.review_declined(&self.index, held, now);
         self.trimmed.expire_aliases(rules, now);
         let retention_ms = now - rules.get_retention_start(now);
         if self.pending_timer.poll(now, retention_ms / 8) {

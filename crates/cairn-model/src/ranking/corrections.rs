@@ -57,10 +57,6 @@ impl CorrectionGraph {
     pub fn get_status(&self, id_prefix: u64) -> CorrectionStatus {
         self.statuses.get(&id_prefix).copied().unwrap_or(CorrectionStatus::Uncorrected)
     }
-
-    pub fn iter_corrected_ids(&self) -> impl Iterator<Item = u64> {
-        self.statuses.keys().copied()
-    }
 }
 
 /// Calls `visit` for the predecessors of `successor`, and for those of each one for which it returns true.

@@ -1,9 +1,10 @@
 //! The warnings in a node's status about the exchange of headers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_model::Timestamp;
 use cairn_model::fleet::{NodeId, Role};
+use cairn_model::message::ProtocolError;
 
 use super::convert::{convert_time, get_node_name};
 use crate::{NodeError, NodeHandle};
@@ -28,11 +29,16 @@ pub async fn list_header_warnings(handle: &NodeHandle) -> Result<Vec<String>, No
         count => format!("{count} nodes, such as {:?}", get_node_name(&fleet, nodes[0])),
     };
 
-    let mut crowded_nodes = BTreeMap::<_, Vec<_>>::new();
+    let (mut crowded_nodes, mut outdated_peers) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
     for (node, health) in reports {
+        outdated_peers.extend(health.outdated_peers.iter().map(|peer| NodeId(*peer as u16)));
         health.crowding_source.inspect(|source| crowded_nodes.entry(NodeId(*source as u16)).or_default().push(node));
     }
     let mut warnings = Vec::new();
+    if !outdated_peers.is_empty() {
+        let nodes = describe_nodes(&Vec::from_iter(outdated_peers));
+        warnings.push(format!("the last link with {nodes} was refused: {}", ProtocolError::OutdatedRelease));
+    }
     for (source, nodes) in crowded_nodes {
         warnings.push(format!(
             "source {:?} fills the table of headers on {}, where its oldest headers are deleted; if its observations \

@@ -11,7 +11,7 @@ use cairn_model::gap::Bounds;
 use cairn_model::grid::{Cell, Position, Region, Resolution, Tile};
 use cairn_model::header_block::{BlockKey, HeaderBlock, HeaderEntry, get_header_allocated_bytes};
 use cairn_model::header_codec::GROUPED_HEADER_FORMAT;
-use cairn_model::header_message::{AliasWord, EncodedHeaders, HeaderBody, HeaderMessage};
+use cairn_model::header_message::{AliasWord, EncodedHeaders};
 use cairn_model::header_storage::{HeaderQuota, HeaderWrite, RestoredHeaders, WrittenHeaders};
 use cairn_model::item::Item;
 use cairn_model::message::Message;
@@ -80,19 +80,6 @@ fn get_bounds(site: u32) -> Bounds {
     Bounds::from_footprint(get_position(site), 0.0, RESOLUTION)
 }
 
-/// Removes what release 0.4.0 neither writes nor reads.
-fn remove_newer_fields(message: &mut HeaderMessage) {
-    match &mut message.body {
-        Some(HeaderBody::Request(request)) => {
-            (request.reads_gaps, request.next_ground) = Default::default();
-            request.source_limits.iter_mut().for_each(|limit| limit.next_until = None);
-        }
-        Some(HeaderBody::Batch(batch)) => (batch.obsolete, batch.obsolete_until) = Default::default(),
-        Some(HeaderBody::Claim(claim)) => (claim.gaps, claim.conditional_history) = Default::default(),
-        _ => {}
-    }
-}
-
 pub fn get_tile(site: u32) -> Tile {
     Cell::from_position(get_position(site), RESOLUTION).split().0
 }
@@ -142,8 +129,6 @@ pub struct TestNode {
     pub manifest: Fleet,
     pub clock_offset_ms: i64,
     pub is_catching_up: bool,
-    /// Its requests and its demands have only the fields of release 0.4.0, and it ignores the others in the answers.
-    pub is_previous_release: bool,
     pub has_failing_disk: bool,
     /// Its copies of tiles fail.
     pub has_unreadable_history: bool,
@@ -246,7 +231,6 @@ impl TestFleet {
             written_at: START,
             clock_offset_ms: 0,
             is_catching_up: false,
-            is_previous_release: false,
             has_failing_disk: false,
             rejected_alias: None,
             storage_bytes: 1 << 32,
@@ -441,21 +425,14 @@ impl TestFleet {
         }
         for peer in self.list_peers(id) {
             for bytes in std::mem::take(self.messages.get_mut(&(peer, id)).unwrap()) {
-                let Ok(Some(Message::Headers(mut message))) = Message::parse(bytes) else {
-                    panic!("not a header message")
-                };
-                let requester = if matches!(message.body, Some(HeaderBody::Request(_))) { peer } else { id };
-                if self.get_node(requester).is_previous_release {
-                    remove_newer_fields(&mut message);
-                }
+                let Ok(Some(Message::Headers(message))) = Message::parse(bytes) else { panic!("not a header message") };
                 self.get_node(id).exchange.handle_message(peer, message, now).unwrap();
             }
         }
         let (link_bytes, peers, node, mut actions) =
             (self.link_bytes, self.list_peers(id), &mut self.nodes[id.index()], Vec::new());
         if ROLES[id.index()] == Role::Robot && !self.has_delayed_demands {
-            let (tiles, holdings) = node.exchange.build_history_demand(now);
-            self.demands[id.index()] = (tiles, if node.is_previous_release { Bytes::new() } else { holdings });
+            self.demands[id.index()] = node.exchange.build_history_demand(now);
         }
         let demanded = [SCOUT, ROVER].map(|robot| {
             let (tiles, holdings) = &self.demands[robot.index()];

@@ -204,23 +204,6 @@ fn history_keeps_to_its_rate_delays_no_claim_and_completes_over_several_satellit
     assert!(passes_check(&fleet, 0));
 }
 
-#[test]
-fn a_peer_of_the_previous_release_gets_no_claim_that_relies_on_a_gap_or_a_condition() {
-    for (previous, day_count) in [ROVER, SECOND_SATELLITE].into_iter().flat_map(|node| [(node, None), (node, Some(8))])
-    {
-        let mut fleet = TestFleet::new();
-        set_max_history(&mut fleet, day_count);
-        fleet.get_node(previous).is_previous_release = true;
-        archive_days(&mut fleet, SCOUT, 0, 30, 20);
-        declare_sites(&mut fleet, &[0], &[]);
-        [SATELLITE, SECOND_SATELLITE].into_iter().for_each(|satellite| _ = relay_history(&mut fleet, satellite, 60));
-        assert_eq!(passes_check(&fleet, 0), day_count.is_none(), "{previous:?}");
-        let found = fleet.find_completeness(ROVER, 0, NOTE).unwrap();
-        let mut covered = fleet.captures.values().filter(|capture| capture.entry.captured_at > found.since);
-        assert!(covered.all(|capture| fleet.has_header(ROVER, capture.entry.alias)), "{previous:?}");
-    }
-}
-
 /// Archives `count` new holes of the scout at site 0.
 fn extend_flood(fleet: &mut TestFleet, count: usize) {
     for _ in 0..count {

@@ -429,3 +429,18 @@ fn completeness_is_true_under_random_faults() {
     }
     assert!(statement_count > 10_000, "only {statement_count} statements");
 }
+
+#[test]
+fn a_peer_of_release_0_4_is_refused_and_reported_until_it_is_upgraded() {
+    use cairn_model::header_message::{HeaderBody, HeaderMessage, HeaderRequest};
+
+    let mut fleet = TestFleet::new();
+    fleet.open_link(SCOUT, STATION);
+    let (now, exchange) = (fleet.now, &mut fleet.get_node(STATION).exchange);
+    let body = Some(HeaderBody::Request(HeaderRequest { is_last: true, ..HeaderRequest::default() }));
+    let error = exchange.handle_message(SCOUT, HeaderMessage { body, ..HeaderMessage::default() }, now).unwrap_err();
+    assert!(error.to_string().contains("release 0.4.0 or earlier"), "{error}");
+    assert_eq!(Vec::from_iter(exchange.outdated_peers()), [&SCOUT]);
+    fleet.run_seconds(5);
+    assert!(fleet.get_node(STATION).exchange.outdated_peers().is_empty());
+}

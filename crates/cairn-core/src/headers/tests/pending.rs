@@ -2,7 +2,7 @@
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet, StreamId};
-use cairn_model::completeness::{HeaderExtent, PendingHeaders, find_latest_gap};
+use cairn_model::completeness::find_latest_gap;
 use cairn_model::fleet::NodeId;
 use cairn_model::record::MAX_RECORD_BYTES;
 use prost::Message as _;
@@ -229,19 +229,6 @@ fn a_retraction_makes_a_full_station_request_the_pending_headers_that_it_has_del
     fleet.publish_manifest(ALL_NODES);
     fleet.run_pass(SCOUT, STATION, 20);
     assert!(holes.iter().all(|alias| fleet.has_header(STATION, *alias)));
-    assert_eq!(fleet.get_node(STATION).exchange.gaps()[..], []);
-}
-
-#[test]
-fn a_station_lists_the_pending_headers_that_a_full_station_of_the_previous_release_declines() {
-    let mut fleet = TestFleet::new();
-    let hole = send_holes(&mut fleet, 3, 1)[0];
-    let extent = HeaderExtent { source: SCOUT.0.into(), latest_at: fleet.now, ..HeaderExtent::default() };
-    let limit = PendingHeaders { extent, is_declined: true, ..PendingHeaders::default() };
-    fleet.get_node(STATION).exchange.set_station_pending(SECOND_STATION, vec![limit], &AliasSet::new());
-    fleet.run_seconds(5);
-    let [entry] = fleet.get_node(STATION).exchange.published_pending() else { panic!("expected one entry") };
-    assert_eq!(entry.aliases.to_set().unwrap(), AliasSet::from_iter([hole]));
     assert_eq!(fleet.get_node(STATION).exchange.gaps()[..], []);
 }
 

@@ -15,7 +15,7 @@ use super::harness::*;
 use crate::headers::{HeaderInterest, PayloadSource};
 
 const SEED_COUNT: u64 = 150;
-/// The seeds that follow also have sites close together, `max_history_s`, delayed demands and nodes of release 0.4.0.
+/// The seeds that follow also have sites close together, `max_history_s` and delayed demands.
 const SEASON_SEED_COUNT: u64 = 150;
 const SITES: [u32; 3] = [0, 1, 2];
 const SEASON_SITES: [u32; 3] = [0, 2 * SITE_KILOMETRE, 5 * SITE_KILOMETRE];
@@ -159,7 +159,7 @@ impl RandomRun {
             }
             3 | 4 => self.fleet.has_delayed_demands = self.random.random_bool(0.4),
             5 => self.fleet.history_rate = self.choose_value(&[None, Some(0.05)]),
-            6 if self.fleet.list_peers(peer).is_empty() => self.fleet.get_node(peer).is_previous_release ^= true,
+            6 if self.fleet.list_peers(peer).is_empty() => {}
             7 if self.fleet.get_node(robot).has_small_table() => {
                 let spare_bytes = self.choose_value(&[0, u64::MAX]);
                 self.fleet.get_node(robot).exchange.set_spare_bytes(spare_bytes);
@@ -277,7 +277,6 @@ impl RandomRun {
             (node.clock_offset_ms, node.has_failing_disk, node.has_hung_disk) = (0, false, false);
         }
         (self.fleet.has_delayed_demands, self.fleet.history_rate) = (false, None);
-        self.fleet.nodes.iter_mut().for_each(|node| node.is_previous_release = false);
         (0..12).for_each(|_| self.run_second());
         for id in list_nodes() {
             if self.fleet.get_node(id).has_small_table() {

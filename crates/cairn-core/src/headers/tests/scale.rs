@@ -62,7 +62,6 @@ fn with_ten_million_items_a_request_is_small_and_only_the_difference_is_queued()
             distinct_kinds,
             all_kinds: distinct_kinds,
             resolution: Resolution::Ten,
-            reads_gaps: true,
             demands: Vec::new(),
         },
     );
