@@ -68,7 +68,7 @@ and 24 aimed at failed checkpoints. No acknowledged write was gone after a remou
 Three more sequences did not finish: one for its set-up, and two for [another bug](restart-discards-sigterm.md).
 Seven sequences on Btrfs lost nothing either. Two of them rebuilt the index after a page had failed its checksum, and kept every intent. An archive on ramfs also works.
 
-**Open.** A mapping of the index's log by another program defeats its reload.
+A mapping of the index's log by another program defeated its reload, [until a later fix](mapped-log-loses-intent.md).
 
 **Tests.** `failed_sync_leaves_unwritten_pages`, `failed_sync_drops_index_log`, `wrong_read_stays_cached`, `import_trusts_page_cache` and `cache_hides_damaged_disk` in `tests/cases` all fail on 0.4.0. The last also passes on Btrfs and with `data=journal`.
 `wrong_read_enters_linked_pack` covers the links, and `read_error_frees_unindexed_put` a read error at each step of an adoption.

@@ -9,9 +9,10 @@ use cairn_store::{PackEntry, PreparedPack, Store, StoreError, StoredPack, map_in
 use crate::bucket::{Bucket, BucketError};
 use crate::checked_contents::CheckedContents;
 use crate::damage_markers::list_marked_packs;
-use crate::objects::{ListedPack, format_index_name, list_packs};
+use crate::objects::{ListedPack, format_index_name, list_and_visit_packs, list_packs};
 use crate::pack_index::decode_index;
 use crate::reader::BucketReader;
+use crate::scrub::PresentPacks;
 
 const READER_THREAD_COUNT: usize = 16;
 /// The packs of one transaction have at least this many entries, so that they share its sync and its pages.
@@ -88,11 +89,18 @@ pub fn read_packs<Prepared: Send>(
 }
 
 /// Schedules a check, which indexes its records, of each pack that the index lacks, or that was damaged and has changed.
-pub fn register_packs(reader: &BucketReader, store: &Store, checked: &CheckedContents) -> Result<()> {
+/// Adds the indexed packs that it sees to `present`.
+pub fn register_packs(
+    reader: &BucketReader,
+    store: &Store,
+    checked: &CheckedContents,
+    present: &mut PresentPacks,
+) -> Result<()> {
     reader.confirm_location()?;
     let is_indexed =
         |hash: &_| Ok::<_, StoreError>(store.find_pack_by_hash(hash)?.is_some() && !store.is_pack_damaged(hash)?);
-    let listing = list_packs(&reader.bucket, |hash| !matches!(is_indexed(hash), Ok(true)))?;
+    let is_selected = |hash: &_| !matches!(is_indexed(hash), Ok(true));
+    let listing = list_and_visit_packs(&reader.bucket, is_selected, |object| present.add_object(store, object))?;
     for pack in listing.packs {
         let Some(size_bytes) = pack.size_bytes else { continue };
         let is_damaged = store.is_pack_damaged(&pack.hash)?;

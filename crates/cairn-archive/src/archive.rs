@@ -14,7 +14,7 @@ use cairn_store::{ArchiveBinding, IndexBuilder, Outage, Store, StoreError, Store
 use parking_lot::Mutex;
 
 use crate::adoption::{adopt_packs, read_packs, register_packs};
-use crate::binding::{read_bindings, write_binding};
+use crate::binding::{add_former_claim, read_bindings, read_former_claims, write_binding};
 use crate::bucket::{Bucket, BucketError};
 use crate::checked_contents::CheckedContents;
 use crate::claim::{ClaimError, Connection, Owner, connect_location, find_bound_claim};
@@ -23,6 +23,7 @@ use crate::manifests::{ManifestFile, read_newest_manifest, upload_manifest};
 use crate::objects::{ListedPack, PACK_DIRECTORY, parse_pack_name};
 use crate::pack_links::PackLinks;
 use crate::reader::BucketReader;
+use crate::scrub::PresentPacks;
 use crate::verification::read_clock_ms;
 
 /// An outage voids receipts, so a connection that fails within this time is repeated first.
@@ -77,6 +78,8 @@ pub struct Archive {
     accepts_skipped_packs: AtomicBool,
     pack_search: Mutex<PackSearch>,
     has_postponed_adoption: AtomicBool,
+    /// See [`Self::announce_absent_packs`].
+    is_location_compared: AtomicBool,
 }
 
 impl Archive {
@@ -96,6 +99,7 @@ impl Archive {
             accepts_skipped_packs: false.into(),
             pack_search: Mutex::new(PackSearch::NotListed),
             has_postponed_adoption: false.into(),
+            is_location_compared: false.into(),
             settings,
         }
     }
@@ -115,7 +119,9 @@ impl Archive {
     fn bind_location(&self, binding: ArchiveBinding) -> Result<()> {
         let previous = self.store.read_archive_state()?.binding;
         if previous.as_ref() != Some(&binding) {
-            if previous.is_some_and(|previous| previous.claim_id != binding.claim_id) {
+            self.is_location_compared.store(false, Ordering::Relaxed);
+            if let Some(previous) = previous.filter(|previous| previous.claim_id != binding.claim_id) {
+                previous.claim_id.iter().for_each(|id| add_former_claim(&self.settings.binding_directories, id));
                 self.store.request_all_checks()?;
             }
             self.store.set_archive_synchronized(false)?;
@@ -143,7 +149,8 @@ impl Archive {
             Err(BucketError::NotFound(_)) => self.reader.bucket.clone(),
             result => result.map_err(ClaimError::from)?,
         };
-        let connection = match connect_location(&bucket, &self.store, owner, self.read_binding()?.as_ref()) {
+        let (binding, former_ids) = (self.read_binding()?, read_former_claims(binding_directories));
+        let connection = match connect_location(&bucket, &self.store, owner, binding.as_ref(), &former_ids) {
             // An index from a backup may predate the replacement of its archive, which the bundle records.
             Err(error @ ClaimError::Misconfigured(_)) => {
                 find_bound_claim(&bucket, owner, &read_bindings(binding_directories)).ok_or(error)?
@@ -194,17 +201,30 @@ impl Archive {
         }
     }
 
-    /// Lists the archive for packs that the index has dropped or overlooked. Their checks index them.
+    /// Lists the archive for packs that the index has dropped or overlooked, which their checks index, and for absent ones.
     pub fn register_packs(&self) -> Result<()> {
         if !self.store.read_archive_state()?.is_synchronized {
             return Ok(());
         }
-        let result = register_packs(&self.reader, &self.store, &self.checked_contents).and_then(|()| {
+        let mut present = PresentPacks::default();
+        let result = register_packs(&self.reader, &self.store, &self.checked_contents, &mut present).and_then(|()| {
+            self.mark_unlisted_packs(&present)?;
+            self.announce_outage()?;
             let is_awaited = *self.pack_search.lock() != PackSearch::Finished;
             if is_awaited { Ok(self.store.request_unread_checks(read_clock_ms())?) } else { Ok(()) }
         });
         self.advance_pack_search(if result.is_ok() { PackSearch::Listed } else { PackSearch::ListingFailed });
         result
+    }
+
+    /// Compares the index with a location that may be an incomplete copy of its archive, once per start and binding.
+    fn announce_absent_packs(&self) -> Result<()> {
+        if !self.is_location_compared.load(Ordering::Relaxed) && self.store.find_last_pack()?.is_some() {
+            self.mark_absent_packs()?;
+            self.announce_outage()?;
+        }
+        self.is_location_compared.store(true, Ordering::Relaxed);
+        Ok(())
     }
 
     fn advance_pack_search(&self, next: PackSearch) {
@@ -219,6 +239,7 @@ impl Archive {
         if self.store.read_archive_state()?.is_synchronized || self.store.is_rebuilding() {
             return Ok(());
         }
+        self.announce_absent_packs()?;
         let mut skip_causes = adopt_packs(&self.reader, &self.store)?;
         self.reader.confirm_location()?;
         let is_declared = self.accepts_skipped_packs.load(Ordering::Relaxed);
@@ -305,6 +326,10 @@ impl Archive {
             log_error(error);
             return Ok(Vec::new());
         }
+        if !is_known {
+            // No receipt may count for a pack that the move has missed, however long the listing takes.
+            self.announce_absent_packs().unwrap_or_else(log_error);
+        }
         let has_many_packs = self.has_many_packs_to_compare();
         self.has_postponed_adoption.store(has_many_packs, Ordering::Relaxed);
         if !has_many_packs {
@@ -362,7 +387,13 @@ impl Archive {
             }
         }
         if is_location_lost {
-            let location = self.read_binding()?.map_or_else(|| self.format_location(), |binding| binding.location);
+            let binding = self.read_binding()?;
+            // A rebuilt index has no binding of its own.
+            binding
+                .iter()
+                .flat_map(|it| &it.claim_id)
+                .for_each(|id| add_former_claim(&self.settings.binding_directories, id));
+            let location = binding.map_or_else(|| self.format_location(), |binding| binding.location);
             self.bind_location(ArchiveBinding { location, claim_id: None })?;
         }
         if is_location_lost || self.store.read_archive_state()?.is_synchronized {

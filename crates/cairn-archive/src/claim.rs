@@ -4,13 +4,14 @@
 //! wrong bucket from an archive that has lost objects: a pack counts as missing only while the claim is readable. If
 //! the claim itself is missing or unreadable, a pack that the index lists takes that role.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use cairn_store::{ArchiveBinding, ArchiveState, Store, StoreError};
 use rustix::fs::Access;
 use serde::{Deserialize, Serialize};
 
-use crate::binding::read_bindings;
+use crate::binding::{read_bindings, read_former_claims};
 use crate::bucket::{Bucket, BucketError};
 use crate::confirmation::{has_confirmation, write_confirmation};
 use crate::location::Location;
@@ -35,6 +36,17 @@ struct Claim {
     #[serde(flatten)]
     owner: Owner,
     id: String,
+    /// The claims that the station had left when it wrote this one.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    replaced_ids: BTreeSet<String>,
+}
+
+impl Claim {
+    /// Returns whether this is the archive of `bound_id`, or has replaced it after the backup from which the station's disk
+    /// was restored. A claim among the station's `former_ids` is no such successor: it may be that of a mount point.
+    fn continues_archive(&self, bound_id: &str, former_ids: &BTreeSet<String>) -> bool {
+        self.id == bound_id || (self.replaced_ids.contains(bound_id) && !former_ids.contains(&self.id))
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -128,8 +140,14 @@ fn convert_write_error(bucket: &Bucket, error: BucketError) -> ClaimError {
 
 /// Creates the claim unless there is one, and checks that the location then has this one. Of two stations that claim
 /// at once, only one reads its own claim back.
-fn write_claim(bucket: &Bucket, owner: &Owner, claim_id: &str) -> Result<Connection, ClaimError> {
-    let claim = Claim { format: ARCHIVE_FORMAT, owner: owner.clone(), id: claim_id.into() };
+fn write_claim(
+    bucket: &Bucket,
+    owner: &Owner,
+    claim_id: &str,
+    replaced_ids: &BTreeSet<String>,
+) -> Result<Connection, ClaimError> {
+    let claim =
+        Claim { format: ARCHIVE_FORMAT, owner: owner.clone(), id: claim_id.into(), replaced_ids: replaced_ids.clone() };
     match bucket.create_object(CLAIM_OBJECT, serde_json::to_vec(&claim).expect("a claim is valid JSON").into()) {
         Ok(()) | Err(BucketError::AlreadyExists(_)) => {}
         Err(error) => return Err(convert_write_error(bucket, error)),
@@ -152,13 +170,18 @@ pub fn is_new_volume(bucket: &Bucket, store: &Store) -> Result<bool, ClaimError>
         && !has_packs(bucket)?)
 }
 
-fn claim_new_archive(bucket: &Bucket, owner: &Owner, is_known: bool) -> Result<Connection, ClaimError> {
+fn claim_new_archive(
+    bucket: &Bucket,
+    owner: &Owner,
+    is_known: bool,
+    replaced_ids: &BTreeSet<String>,
+) -> Result<Connection, ClaimError> {
     check_unclaimed(bucket, is_known)?;
     // A station creates that directory only after its claim, so this one is the operator's.
     if bucket.has_subdirectory(PACK_DIRECTORY)? && !has_packs(bucket)? {
         write_confirmation(bucket).map_err(|error| convert_write_error(bucket, error))?;
     }
-    write_claim(bucket, owner, &format!("{:032x}", rand::random::<u128>()))
+    write_claim(bucket, owner, &format!("{:032x}", rand::random::<u128>()), replaced_ids)
 }
 
 /// Claims the location, or checks that it is `owner`'s and is the archive of `binding`, the station's previous one. At
@@ -168,7 +191,9 @@ pub fn connect_location(
     store: &Store,
     owner: &Owner,
     binding: Option<&ArchiveBinding>,
+    former_ids: &BTreeSet<String>,
 ) -> Result<Connection, ClaimError> {
+    let replaced_ids = &former_ids.iter().chain(binding.and_then(|it| it.claim_id.as_ref())).cloned().collect();
     let state = store.read_archive_state()?;
     let is_known = binding.is_some_and(|binding| binding.location == bucket.get_location().to_string());
     // A store whose payloads are all local can move to an empty location.
@@ -178,29 +203,32 @@ pub fn connect_location(
         (Ok(Some(claim)), _) => {
             check_claim(&claim, owner)?;
             // A station that has claimed an empty mount point has freed nothing, and changes to the volume on top of it.
-            if expected_id.is_some_and(|id| id != claim.id) && !can_change_archive(&state) {
+            if expected_id.is_some_and(|id| !claim.continues_archive(id, former_ids)) && !can_change_archive(&state) {
                 return Err(describe_wrong_archive(binding));
             }
-            if is_known { Connection::new(bucket, &claim.id) } else { write_claim(bucket, owner, &claim.id)? }
-        }
-        (Ok(None), None) => claim_new_archive(bucket, owner, is_known)?,
-        (Ok(None), Some(id)) => match find_listed_pack(bucket, store)? {
-            Some(pack_name) => {
-                write_claim(bucket, owner, id).unwrap_or_else(|error| substitute_claim(bucket, id, pack_name, &error))
+            if is_known {
+                Connection::new(bucket, &claim.id)
+            } else {
+                write_claim(bucket, owner, &claim.id, former_ids)?
             }
+        }
+        (Ok(None), None) => claim_new_archive(bucket, owner, is_known, replaced_ids)?,
+        (Ok(None), Some(id)) => match find_listed_pack(bucket, store)? {
+            Some(pack_name) => write_claim(bucket, owner, id, former_ids)
+                .unwrap_or_else(|error| substitute_claim(bucket, id, pack_name, &error)),
             None if !is_known => return Err(describe_wrong_archive(binding)),
             // A location with other packs is no empty mount point, and an index without packs can lose none.
             None if has_packs(bucket)?
                 || (matches!(bucket.get_location(), Location::S3 { .. }) && store.find_pack_after(0)?.is_none()) =>
             {
-                write_claim(bucket, owner, id)?
+                write_claim(bucket, owner, id, former_ids)?
             }
             None if !can_change_archive(&state) || matches!(bucket.get_location(), Location::S3 { .. }) => {
                 return Err(describe_missing_claim());
             }
             // Only the operator can tell a new volume from the mount point of the previous one. An empty `packs` does not
             // suffice here, because a script may create it at each boot.
-            None if has_confirmation(bucket)? => claim_new_archive(bucket, owner, is_known)?,
+            None if has_confirmation(bucket)? => claim_new_archive(bucket, owner, is_known, replaced_ids)?,
             None => {
                 let advice = "if a new volume is mounted there, run `cairn archive confirm`";
                 return Err(ClaimError::Outage(format!("{}; {advice}", describe_missing_claim())));
@@ -235,8 +263,11 @@ pub fn check_location(
     }
     let needs_packs = state.packed_count > 0 && !has_declaration(binding_directories);
     let expected_id = binding.filter(|_| needs_packs).and_then(|binding| binding.claim_id.as_ref());
+    let former_ids = read_former_claims(binding_directories);
     let is_own_archive = match (read_claim(bucket)?, expected_id) {
-        (Some(claim), id) => check_claim(&claim, owner).map(|()| id.is_none_or(|id| *id == claim.id))?,
+        (Some(claim), id) => {
+            check_claim(&claim, owner).map(|()| id.is_none_or(|id| claim.continues_archive(id, &former_ids)))?
+        }
         (None, Some(_)) => has_packs(bucket)?,
         (None, None) => check_unclaimed(bucket, false).map(|()| true)?,
     };

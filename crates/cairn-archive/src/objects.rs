@@ -6,7 +6,7 @@
 //!
 //! | Object | Content |
 //! | --- | --- |
-//! | `cairn-archive.json` | `format` (1), the owner's `node` and `fleet`, and a random `id` |
+//! | `cairn-archive.json` | `format` (1), the owner's `node` and `fleet`, a random `id`, and the `replaced_ids` of its earlier archives |
 //! | `cairn-archive.confirmed` | Empty; the operator has confirmed this directory |
 //! | `manifests/NUMBER.HASH.COPY.records` | Each complete manifest that the station has applied. Cairn merges the files of one number. |
 //! | `damaged/HASH` | Empty; that pack was found altered |
@@ -15,6 +15,7 @@ use std::collections::HashMap;
 
 use blake3::Hash;
 use bytes::Bytes;
+use object_store::ObjectMeta;
 
 use crate::bucket::{Bucket, BucketError};
 
@@ -60,8 +61,18 @@ pub struct PackListing {
 
 /// Lists the packs whose hash `is_selected` accepts. Objects with other names are ignored.
 pub fn list_packs(bucket: &Bucket, is_selected: impl Fn(&Hash) -> bool) -> Result<PackListing, BucketError> {
+    list_and_visit_packs(bucket, is_selected, |_| ())
+}
+
+/// As [`list_packs`], and passes every listed object to `visit_object`.
+pub fn list_and_visit_packs(
+    bucket: &Bucket,
+    is_selected: impl Fn(&Hash) -> bool,
+    mut visit_object: impl FnMut(&ObjectMeta),
+) -> Result<PackListing, BucketError> {
     let mut packs = HashMap::new();
     let result = bucket.visit_objects(PACK_DIRECTORY, |object| {
+        visit_object(&object);
         let parts: Vec<_> = object.location.filename().unwrap_or_default().split('.').collect();
         let Some(hash) = Hash::from_hex(parts[0]).ok().filter(&is_selected) else { return true };
         let new_pack = || ListedPack { hash, size_bytes: None, index_hashes: Vec::new(), modified_at_ms: 0 };

@@ -4,12 +4,13 @@
 //! 2. At `scrub_bytes_per_day`: the least recently verified.
 //! 3. One a second, in turn: a **probe** that the pack and its index exist, which reads no bytes.
 
-use std::collections::HashSet;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use cairn_model::Timestamp;
+use cairn_store::Store;
+use object_store::ObjectMeta;
 
 use crate::archive::Archive;
 use crate::bucket::BucketError;
@@ -44,6 +45,22 @@ impl ScrubSchedule {
             probe_at: Instant::now(),
             probed_number: 0,
             staging_cutoff: Some(SystemTime::now()),
+        }
+    }
+}
+
+/// By number, whether a listing has shown an indexed pack, and no sign of damage that the index does not know.
+#[derive(Default)]
+pub struct PresentPacks(Vec<bool>);
+
+impl PresentPacks {
+    pub fn add_object(&mut self, store: &Store, object: &ObjectMeta) {
+        if let Some(hash) = parse_pack_name(object.location.as_ref())
+            && let Ok(Some(pack)) = store.find_pack_by_hash(&hash)
+            && (pack.stored.size_bytes == object.size || matches!(store.is_pack_damaged(&hash), Ok(true)))
+        {
+            self.0.resize(self.0.len().max(pack.number as usize + 1), false);
+            self.0[pack.number as usize] = true;
         }
     }
 }
@@ -100,26 +117,30 @@ impl Archive {
     }
 
     /// Lists the location, and counts each indexed pack that it lacks as unreadable until its check, which is due at once.
-    /// A location may return from an outage without some packs, as a replica that lags does.
+    /// A location may lack packs after an outage, a move or a restore, as a replica that lags or an interrupted copy does.
     pub(crate) fn mark_absent_packs(&self) -> Result<()> {
-        let (bucket, mut listed_numbers) = (&self.reader.bucket, HashSet::new());
-        let result = bucket.visit_objects(PACK_DIRECTORY, |object| {
-            let pack =
-                parse_pack_name(object.location.as_ref()).and_then(|it| self.store.find_pack_by_hash(&it).ok()?);
-            listed_numbers.extend(pack.filter(|pack| pack.stored.size_bytes == object.size).map(|pack| pack.number));
+        let mut present = PresentPacks::default();
+        let result = self.reader.bucket.visit_objects(PACK_DIRECTORY, |object| {
+            present.add_object(&self.store, &object);
             true
         });
         // After a listing that is refused or incomplete, each remaining pack takes a request of its own.
         if !matches!(result, Err(BucketError::Refused(_))) {
             BucketError::extract_incomplete(result)?;
         }
+        self.mark_unlisted_packs(&present)
+    }
+
+    /// As [`Self::mark_absent_packs`], after a listing that has shown `present`.
+    pub(crate) fn mark_unlisted_packs(&self, present: &PresentPacks) -> Result<()> {
+        let bucket = &self.reader.bucket;
         let mut number = 0;
         while let Some(pack) = self.store.find_pack_after(number)? {
             anyhow::ensure!(!bucket.is_cancelled(), "the node is stopping");
             let name = format_pack_name(&pack.stored.hash);
             number = pack.number;
             if pack.failure_count == 0
-                && !listed_numbers.contains(&number)
+                && present.0.get(number as usize) != Some(&true)
                 && bucket.read_size(&name) != Ok(pack.stored.size_bytes)
             {
                 self.reader.confirm_location()?;

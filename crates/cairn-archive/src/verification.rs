@@ -26,7 +26,7 @@ use cairn_store::{IndexedPack, PackEntry, StoreConfig, StoreError, StoredPack, s
 use crate::archive::Archive;
 use crate::bucket::{Bucket, BucketError};
 use crate::damage_markers::{list_marked_packs, write_marker};
-use crate::objects::{format_index_name, format_pack_name, read_pack};
+use crate::objects::{PackListing, format_index_name, format_pack_name, list_packs, read_pack};
 use crate::pack_index::{decode_index, upload_index};
 
 /// The delay doubles with each failed check.
@@ -210,6 +210,13 @@ pub struct PackReport {
     pub problems: Vec<String>,
 }
 
+impl PackReport {
+    fn add_result(&mut self, hash: &blake3::Hash, problem: Option<String>) {
+        self.intact_count += u64::from(problem.is_none());
+        self.problems.extend(problem.map(|problem| format!("{} {problem}", format_pack_name(hash))));
+    }
+}
+
 /// Reads every pack and index of a stopped station, and changes nothing.
 pub fn check_packs(bucket: &Bucket, config: &StoreConfig) -> Result<PackReport, StoreError> {
     let mut report = PackReport::default();
@@ -217,7 +224,7 @@ pub fn check_packs(bucket: &Bucket, config: &StoreConfig) -> Result<PackReport, 
         report.problems.push(format!("archive {} cannot be read: {error}", bucket.get_location()));
         return Ok(report);
     }
-    visit_indexed_packs(config, |pack, count_damaged_payloads| {
+    let known = visit_indexed_packs(config, |pack, count_damaged_payloads| {
         let problem = match read_pack(bucket, &pack.hash) {
             Err(error) => Some(format!("is unreadable: {error}")),
             Ok(bytes) if blake3::hash(&bytes) == pack.hash => {
@@ -228,9 +235,20 @@ pub fn check_packs(bucket: &Bucket, config: &StoreConfig) -> Result<PackReport, 
                 .filter(|damaged_count| *damaged_count > 0)
                 .map(|damaged_count| format!("is missing or altered, which affects {damaged_count} payload(s)")),
         };
-        report.intact_count += u64::from(problem.is_none());
-        report.problems.extend(problem.map(|problem| format!("{} {problem}", format_pack_name(&pack.hash))));
+        report.add_result(&pack.hash, problem);
         Ok(())
     })?;
+    // A rebuilt, restored or new index lacks packs, which may have the station's only copies.
+    let PackListing { packs, error } = list_packs(bucket, |hash| !known.hashes.contains(hash))
+        .unwrap_or_else(|error| PackListing { packs: Vec::new(), error: Some(error) });
+    report.problems.extend(error.map(|error| format!("archive {} cannot be listed: {error}", bucket.get_location())));
+    // The index of a lost pack stays for ever, and a station that has synchronized knows what it lacks.
+    for pack in packs.iter().filter(|pack| pack.size_bytes.is_some() || !known.is_synchronized) {
+        let problem = match has_hash(bucket, &pack.get_name(), &pack.hash) {
+            Err(error) => Some(format!("is unreadable: {error}")),
+            Ok(is_intact) => (!is_intact).then(|| "is missing or altered, and not yet indexed".into()),
+        };
+        report.add_result(&pack.hash, problem);
+    }
     Ok(report)
 }

@@ -3,6 +3,7 @@
 #[cfg(feature = "archive")]
 mod connection;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -91,6 +92,10 @@ pub(crate) struct ArchiveContext {
 }
 
 impl Config {
+    fn get_bundle_directory(&self) -> Option<PathBuf> {
+        self.path.as_ref().map(|path| path.with_file_name(""))
+    }
+
     /// Refuses an `[archive]` that the node cannot use, or its absence if `state` needs one. Makes no request.
     pub fn check_archive(&self, store_config: &StoreConfig, state: &ArchiveState) -> Result<()> {
         if self.archive.is_none() {
@@ -136,6 +141,7 @@ pub(crate) fn open_store(
     assembler: &mut Assembler,
     context: ArchiveContext,
 ) -> Result<OpenedStore> {
+    let store_config = &StoreConfig { bundle_directory: config.get_bundle_directory(), ..store_config.clone() };
     config.check_archive(store_config, &ArchiveState::default())?;
     #[cfg(feature = "archive")]
     if let Some(archive) = &config.archive {

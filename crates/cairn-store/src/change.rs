@@ -234,7 +234,7 @@ impl Group<'_, '_> {
             self.effects.push(Effect::Retained(location, class));
             return Ok(Ok(Outcome::default()));
         }
-        self.index.insert_tombstone(&location)?;
+        self.index.insert_corrupt_tombstone(&location)?;
         self.effects.push(Effect::Deleted(row.clone()));
         Ok(Ok(Outcome::default()))
     }

@@ -44,7 +44,8 @@ pub struct Committer {
     pub undecided: Vec<Arc<Extent>>,
     /// The removals of failed commits, by arrival. They precede every later change until a commit succeeds.
     pub pending_removals: BTreeMap<i64, Change>,
-    /// The records whose mark of custody could not be written or synced. The index keeps them, and every group tries again.
+    /// The records whose mark of custody could not be written or synced. The index and the file `generation` keep
+    /// them, and every group tries again.
     pub unmarked: AliasSet,
 }
 
@@ -69,7 +70,6 @@ impl Committer {
         let (submitted, callbacks): (Vec<_>, Vec<_>) = jobs.into_iter().map(|job| (job.change, job.callback)).unzip();
         let pending_count = self.pending_removals.len();
         let changes: Vec<_> = std::mem::take(&mut self.pending_removals).into_values().chain(submitted).collect();
-        let has_removal = changes.iter().any(|change| matches!(change, Change::Quarantine { .. }));
         let results = match self.commit_group(&changes) {
             Ok(results) => {
                 // Frees the space of refused writes before the state machine hears of them.
@@ -89,10 +89,6 @@ impl Committer {
         if let Err(error) = self.index.limit_log() {
             tracing::warn!(%error, "cannot checkpoint the index");
             self.volume.report_index_damage(&error);
-        }
-        // The next commit clears the tombstones, which would make recovery free a record that the operator has restored.
-        if has_removal && self.pending_removals.is_empty() {
-            self.run_group(Vec::new());
         }
     }
 
@@ -207,7 +203,8 @@ impl Committer {
         let whole_bytes = unindexed_bytes
             + self.index.state.footprint_bytes.saturating_sub(volume.capacity.get_packed_bytes() + partial_bytes);
         let segment_count = volume.records.segments.get_segment_count();
-        volume.directory.write_generation(self.index.synced_state.generation, segment_count, whole_bytes, is_synced);
+        let generation = self.index.synced_state.generation;
+        volume.directory.write_generation(generation, segment_count, whole_bytes, &self.unmarked, is_synced);
     }
 
     /// If `sync_result` is empty, applies `changes` while the disk writes the segments, and syncs those before the commit.

@@ -18,6 +18,8 @@ use crate::rebuild::RebuildLimits;
 #[derive(Clone)]
 pub struct StoreConfig {
     pub directory: PathBuf,
+    /// A directory that outlasts the disk of `directory`, and records which store is current.
+    pub bundle_directory: Option<PathBuf>,
     /// A member of `fleet`.
     pub node: NodeId,
     pub fleet: Arc<Fleet>,
@@ -54,6 +56,7 @@ impl StoreConfig {
         let index_cache_bytes = fleet.nodes[node.index()].get_storage_profile().index_cache_bytes;
         Self {
             directory: directory.into(),
+            bundle_directory: None,
             node,
             fleet,
             owner_fleet: None,

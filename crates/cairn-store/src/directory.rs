@@ -15,12 +15,12 @@
 //! | `scrub-time` | The time, in Unix milliseconds, up to which the scrub has done its share. It makes up for the time that the node was off. |
 //! | `segments/NNNNNNNN` | Records. Address `a` is byte `a mod 2³⁴` of segment `a div 2³⁴`. The files are sparse, and a record may span two. |
 //! | `index.sqlite`, `-wal`, `-shm` | The index and the node's control records. The schema is the result of the migrations in `crates/cairn-store/src/index/migrations`, and `user_version` counts those applied. The last 16 bytes of each page are its checksum (`index/page_checksum.rs`). |
-//! | `generation` | A lower bound of the index's commit counter (8 bytes); the number of segments and its complement (4 each); a lower bound of the allocated size of the whole local records and its complement (8 each). An index below the counter has lost commits, and is rebuilt. A running node locks this file, `store.json` and the directory. |
+//! | `generation` | A lower bound of the index's commit counter (8 bytes); the number of segments and its complement (4 each); a lower bound of the allocated size of the whole local records and its complement (8 each); the length (4), XXH3 hash (8) and bytes of the aliases whose mark of custody has failed. An index below the counter has lost commits, and is rebuilt. A running node locks this file, `store.json` and the directory. |
 //! | `ballast` | Up to 4 MiB of reserved blocks, released to the index when the disk is full. |
 //! | `cache-freed` | Empty. The index may list cached records that were freed on a full disk; the next start removes their rows. |
 //! | `rebuild` | Exists during an index rebuild, with what was salvaged from the old index. |
 //! | `unreadable-index` | Empty. Exists from a failed read of the index until a start succeeds; its modification time dates the first failure. |
-//! | `quarantine/` | `STREAM-SEQUENCE`: a damaged record. `unidentified-ADDRESS-RANDOM`: bytes whose record head is destroyed. `control-records-lost` and `records-missing`: empty markers. |
+//! | `quarantine/` | `STREAM-SEQUENCE`: a damaged record. `unidentified-ADDRESS-RANDOM`: bytes whose record head is destroyed. `control-records-lost`, `records-missing` and `other-disk-used`: empty markers. |
 //!
 //! On Btrfs, new files of the index are not copy-on-write, so that they work on a full disk. A snapshot suspends that.
 
@@ -29,11 +29,14 @@ use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
+use cairn_model::alias::{AliasSet, EncodedAliasSet};
 use cairn_model::storage::StorageProfile;
 use parking_lot::Mutex;
+use prost::Message as _;
 use rustix::fs::{FallocateFlags, IFlags, fallocate, ioctl_getflags, ioctl_setflags, statfs, statvfs};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::binding::Binding;
+use crate::binding::{BINDING_FILE, Binding};
 use crate::config::{DurableStep, FaultInjector, StoreConfig};
 use crate::error::{Result, StoreError, ignore_not_found};
 use crate::identity::{DirectoryLock, Identity};
@@ -99,6 +102,15 @@ pub fn read_record_footprint_bytes(directory: &Path) -> Option<u64> {
     footprint.filter(|footprint| complement == Some(!footprint))
 }
 
+/// Returns the last recorded [`crate::committer::Committer::unmarked`]. Releases up to 0.5.0 recorded none.
+pub fn read_unmarked_custody(directory: &Path) -> Option<AliasSet> {
+    let bytes = fs::read(directory.join(GENERATION_FILE)).ok()?;
+    let (length, rest) = bytes.get(32..)?.split_first_chunk()?;
+    let (hash, rest) = rest.split_first_chunk()?;
+    let body = rest.get(..u32::from_be_bytes(*length) as usize).filter(|body| xxh3_64(body).to_be_bytes() == *hash)?;
+    EncodedAliasSet::decode(body).ok()?.to_set().ok()
+}
+
 /// The sizes of the file system that holds a directory.
 pub struct FileSystemSpace {
     pub total_bytes: u64,
@@ -148,10 +160,14 @@ pub struct Directory {
     pub path: PathBuf,
     pub identity: Identity,
     binding: Option<Binding>,
+    /// Whether `owner.json` existed before this opening, which shows that the directory has had an index.
+    pub was_bound: bool,
     pub profile: StorageProfile,
     pub quarantine: Quarantine,
     /// `None` once the index is marked as damaged.
     generation_file: Mutex<Option<File>>,
+    /// The number of segments before this opening. The last file may be missing, and may still be restored.
+    pub min_segment_count: u64,
     /// Holds disk blocks that keep transactions working when something else fills the disk.
     reserved_space: Mutex<File>,
     reserved_space_bytes: u64,
@@ -166,7 +182,7 @@ impl Directory {
         let path = config.directory.clone();
         let profile = config.get_profile();
         let lock = DirectoryLock::acquire(&path)?;
-        reload_log(&path);
+        reload_log(&path)?;
         let stored_identity = match Identity::read(&path) {
             Err(StoreError::IdentityDamaged { .. }) if may_replace_identity => None,
             result => Some(result.and_then(|identity| check_owner(config, &identity).map(|()| identity))?),
@@ -194,7 +210,11 @@ impl Directory {
         if is_nearly_full(&path) {
             reserved_space.set_len(0)?;
         }
+        let was_bound = path.join(BINDING_FILE).try_exists()?;
         Ok(Self {
+            was_bound,
+            // A used directory without the bound may have lost its only segment too.
+            min_segment_count: read_segment_count(&path).max((was_bound && read_generation(&path).is_none()).into()),
             binding: config.owner_fleet.as_ref().map(|fleet| Binding::new(&identity, fleet)),
             identity,
             profile,
@@ -210,16 +230,32 @@ impl Directory {
 
     /// Restores a damaged identity file, and upgrades format 1, after which release 0.1.0 refuses the directory.
     pub fn write_identity(&self) -> Result<()> {
-        self.identity.write_files(&self.path, &self.lock)?;
+        Ok(self.identity.write_files(&self.path, &self.lock)?)
+    }
+
+    /// Call it only once the directory has an index, or the salvage of one.
+    pub fn write_binding(&self) -> Result<()> {
         Ok(self.binding.iter().try_for_each(|binding| binding.write_file(&self.path))?)
     }
 
     /// A failure is only logged: an older value is still a lower bound. `is_synced` is for a commit whose loss recovery
     /// must notice, also after a power loss. See [`read_record_footprint_bytes`] for `footprint_bytes`.
-    pub fn write_generation(&self, generation: i64, segment_count: u64, footprint_bytes: u64, is_synced: bool) {
+    pub fn write_generation(
+        &self,
+        generation: i64,
+        segment_count: u64,
+        footprint_bytes: u64,
+        unmarked: &AliasSet,
+        is_synced: bool,
+    ) {
+        let segment_count = segment_count.max(self.min_segment_count);
         let counts = [segment_count as u32, !segment_count as u32].map(u32::to_be_bytes);
         let footprints = [footprint_bytes, !footprint_bytes].map(u64::to_be_bytes);
-        let bytes = [&generation.to_be_bytes(), counts.as_flattened(), footprints.as_flattened()].concat();
+        let aliases = unmarked.to_encoded().encode_to_vec();
+        let (length, hash) = ((aliases.len() as u32).to_be_bytes(), xxh3_64(&aliases).to_be_bytes());
+        let bytes =
+            [&generation.to_be_bytes(), counts.as_flattened(), footprints.as_flattened(), &length, &hash, &aliases]
+                .concat();
         let sync_file =
             |file: &File| (self.fault_injector)(DurableStep::SyncGeneration).and_then(|()| file.sync_data());
         if let Some(file) = &*self.generation_file.lock()

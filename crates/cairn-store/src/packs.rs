@@ -11,6 +11,7 @@
 //! A row's address then is [`FIRST_PACKED_ADDRESS`], plus the pack's number times 2^32, plus the offset in the pack.
 
 mod adoption;
+mod awaited;
 mod checks;
 mod format;
 mod outage;

@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io;
 use std::num::NonZeroU64;
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
@@ -28,16 +29,42 @@ pub fn drop_cached_pages(file: &File) {
     let _ = fadvise(file, 0, None, Advice::DontNeed);
 }
 
-/// Replaces the cached pages of `file` by what the disk holds, for a reader that cannot bypass the cache. No other thread or
-/// process may write to it.
+/// Makes the page cache and the disk agree on `file`, for a reader that cannot bypass the cache. It drops the cached pages,
+/// and writes again those that Linux keeps, for example because another process maps them. No other thread or process may
+/// write to the file.
 pub fn reload_from_disk(file: &File) -> io::Result<()> {
     // A failure leaves the pages clean too.
     let _ = file.sync_data();
-    for range in list_unallocated_ranges(file, &(0..file.metadata()?.len())) {
+    let size_bytes = file.metadata()?.len();
+    for range in list_unallocated_ranges(file, &(0..size_bytes)) {
         punch_file(file, range.start, range.end - range.start)?;
     }
     drop_cached_pages(file);
-    Ok(())
+    let ranges = list_cached_ranges(file, size_bytes);
+    for range in &ranges {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        file.read_exact_at(&mut bytes, range.start)?;
+        file.write_all_at(&bytes, range.start)?;
+    }
+    if ranges.is_empty() { Ok(()) } else { sync_or_drop_pages(file) }
+}
+
+/// Returns the offsets of each page of `file` that may be in the page cache. It reads none.
+fn list_cached_ranges(file: &File, size_bytes: u64) -> Vec<Range<u64>> {
+    // SAFETY: the call takes no pointer.
+    let (page_bytes, length) = (unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as u64, size_bytes as usize);
+    // A page counts as cached unless `mincore` says otherwise.
+    let mut flags = vec![1; size_bytes.div_ceil(page_bytes) as usize];
+    // SAFETY: the mapping is never accessed, `flags` has a byte for each of its pages, and it is unmapped once.
+    unsafe {
+        let address = libc::mmap(std::ptr::null_mut(), length, libc::PROT_NONE, libc::MAP_SHARED, file.as_raw_fd(), 0);
+        if address != libc::MAP_FAILED {
+            libc::mincore(address, length, flags.as_mut_ptr());
+            libc::munmap(address, length);
+        }
+    }
+    let offsets = (0..size_bytes).step_by(page_bytes as usize).zip(flags).filter(|(_, flag)| flag & 1 != 0);
+    offsets.map(|(offset, _)| offset..size_bytes.min(offset + page_bytes)).collect()
 }
 
 /// The argument of `FS_IOC_FIEMAP` in `linux/fiemap.h`, with room for one extent.
@@ -160,6 +187,20 @@ mod tests {
                 assert_eq!(read_from_disk(&file, offsets.start as u64..offsets.end as u64).unwrap(), expected);
             }
         }
+    }
+
+    #[test]
+    fn a_reload_writes_the_pages_that_a_mapping_keeps_in_the_cache() {
+        let (mut file, content) = (tempfile::tempfile().unwrap(), vec![7; 10_000]);
+        file.write_all(&content).unwrap();
+        let (descriptor, flags) = (file.as_raw_fd(), libc::MAP_SHARED | libc::MAP_POPULATE);
+        // SAFETY: the test never accesses the mapping.
+        let address = unsafe { libc::mmap(std::ptr::null_mut(), content.len(), libc::PROT_READ, flags, descriptor, 0) };
+        assert_ne!(address, libc::MAP_FAILED);
+        file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        reload_from_disk(&file).unwrap();
+        assert_ne!(file.metadata().unwrap().modified().unwrap(), std::time::UNIX_EPOCH, "no page was written");
+        assert_eq!(read_from_disk(&file, 0..20_000).unwrap(), content);
     }
 
     #[test]

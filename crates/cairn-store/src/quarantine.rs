@@ -7,6 +7,7 @@
 //! | `unidentified-ADDRESS-RANDOM` | Bytes of a record whose head is destroyed |
 //! | `control-records-lost` | Nothing; an index rebuild could not read the node's control records |
 //! | `records-missing` | Nothing; the segments may lack records that only a lost index listed |
+//! | `other-disk-used` | Nothing; the node ran on another disk before it started on this one |
 
 mod reader;
 
@@ -28,6 +29,7 @@ use crate::segment_reader::SegmentReader;
 const UNIDENTIFIED_PREFIX: &str = "unidentified-";
 pub const CONTROL_RECORDS_FILE: &str = "control-records-lost";
 pub const MISSING_RECORDS_FILE: &str = "records-missing";
+pub const OTHER_DISK_FILE: &str = "other-disk-used";
 const COPY_BLOCK_BYTES: u64 = 256 << 10;
 
 /// What the directory holds.
@@ -40,6 +42,7 @@ pub struct QuarantineSummary {
     pub unidentified_files: Vec<String>,
     pub are_control_records_lost: bool,
     pub may_lack_records: bool,
+    pub has_used_other_disk: bool,
 }
 
 impl QuarantineSummary {
@@ -82,6 +85,7 @@ impl Quarantine {
                 summary.record_count += u64::from(parse_alias(&name).is_some());
                 summary.are_control_records_lost |= name == CONTROL_RECORDS_FILE;
                 summary.may_lack_records |= name == MISSING_RECORDS_FILE;
+                summary.has_used_other_disk |= name == OTHER_DISK_FILE;
                 if name.starts_with(UNIDENTIFIED_PREFIX) {
                     summary.unidentified_files.push(name);
                 }

@@ -51,6 +51,7 @@ use self::triage::{Finding, Triage};
 use crate::committer::Committer;
 use crate::config::StoreConfig;
 use crate::directory::{Directory, is_nearly_full, read_generation, read_record_footprint_bytes};
+use crate::disk_record::DiskRecord;
 use crate::early_eviction::{forget_freed_records, has_freed_records, make_room_for_start};
 use crate::error::{Result, StoreError};
 use crate::index::INDEX_FILE;
@@ -112,7 +113,7 @@ pub struct RecoveredStore {
 }
 
 pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result<RecoveredStore> {
-    let directory = Directory::open(config, thoroughness != Thoroughness::Start)?;
+    let mut directory = Directory::open(config, thoroughness != Thoroughness::Start)?;
     let records = Records::open_writable(config, directory.identity.nonce)?;
     records.segments.sync_names()?;
     let is_forced = thoroughness == Thoroughness::Rebuild;
@@ -123,6 +124,14 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
         }
         result => result?,
     };
+    let mut was_opened =
+        directory.was_bound || read_generation(&config.directory).is_some() || records.segments.find_end_address()? > 0;
+    if let Some(record) = config.bundle_directory.as_deref().and_then(DiskRecord::read_file)
+        && record.check_directory(&directory, was_opened || index_file.is_empty().is_ok_and(|is_empty| !is_empty))?
+        && !was_opened
+    {
+        (was_opened, directory.min_segment_count) = (true, 1);
+    }
     let open_index = |index_file: &mut IndexFile, is_disk_full| {
         if is_forced {
             return Err(StoreError::from_index_damage("the operator asked for a rebuild"));
@@ -130,7 +139,6 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
         if is_rebuild_unfinished(&config.directory)? {
             return Err(StoreError::from_index_damage("an earlier rebuild was interrupted"));
         }
-        let was_opened = read_generation(&config.directory).is_some() || records.segments.find_end_address()? > 0;
         if index_file.is_empty()? && was_opened {
             return Err(StoreError::from_index_damage("it is missing"));
         }
@@ -139,6 +147,7 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
         index_file.add_checksums()?;
         let recover_index = || Recovery::new(config, &directory, &records, index_file)?.recover_index(thoroughness);
         let recovered = recover_index()?;
+        directory.write_binding()?;
         let Some(interim) = read_interim_state(&recovered.index.connection)?.filter(|interim| interim.is_built) else {
             return Ok(recovered);
         };
@@ -177,9 +186,10 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
             let rebuild_index = |has_failed: bool| {
                 let is_disk_full = has_failed || is_nearly_full(&config.directory);
                 // One wrong read may have stayed in the cache.
-                reload_index_files(&config.directory);
+                reload_index_files(&config.directory)?;
                 let salvage = Salvage::prepare(&directory, &index_file, &records, is_forced)?;
                 directory.write_identity()?;
+                directory.write_binding()?;
                 let interim = plan_rebuild(config, &records, &salvage, &mut index_file, may_defer && !is_disk_full)?;
                 Recovery { is_disk_full, ..Recovery::new(config, &directory, &records, &index_file)? }
                     .rebuild_index(&salvage, interim)
@@ -210,6 +220,9 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
     let (undecided, pending_removals) = Default::default();
     let committer = Committer { index, volume, partials: partial_extents, undecided, pending_removals, unmarked };
     committer.write_generation(&[], true);
+    if let Some(bundle_directory) = &config.bundle_directory {
+        DiskRecord::record_opening(bundle_directory, &committer.volume.directory.identity);
+    }
     finish_rebuild(&config.directory)?;
     forget_freed_records(&config.directory)?;
     if interim.is_none() {
@@ -342,7 +355,7 @@ impl<'a> Recovery<'a> {
         self.salvaged_custody = salvage.get_custody();
         let (directory, expected_bytes) = (self.directory, read_record_footprint_bytes(&self.config.directory));
         // The opening goes on to overwrite the bound, which is the only other evidence.
-        if !salvage.is_complete && expected_bytes.is_none() {
+        if !salvage.is_complete && (expected_bytes.is_none() || salvage.missing_count > 0) {
             directory.quarantine.write_marker(MISSING_RECORDS_FILE)?;
         }
         if let Some(InterimState { end_address, .. }) = interim {
@@ -503,10 +516,9 @@ impl<'a> Recovery<'a> {
         }
         segments.sync_changes()?;
         self.index.commit_change(Durability::Synced, |change| {
-            let mut tombstone = change.connection.prepare_cached("SELECT 1 FROM tombstones WHERE address = ?")?;
             let (mut replaced, has_unread_rows) = (Vec::new(), read_unexamined_state(change.connection)?.is_some());
             for Adoption { head, chunks } in adoptions {
-                if !tombstone.exists([head.location.address as i64])? {
+                if !change.is_record_deleted(head.location.address)? {
                     if has_unread_rows && chunks.is_none() {
                         remove_unverified_copy(change, self.records, &head)?;
                     }

@@ -1,5 +1,6 @@
 //! Verifying and repairing the data directory of a stopped node. Both read the whole index and every local payload.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -17,7 +18,7 @@ use crate::index::consistency::check_consistency;
 use crate::index::damage::read_losses;
 use crate::index::file::{IndexFile, reload_index_files};
 use crate::index::row::visit_rows;
-use crate::packs::{FIRST_PACKED_ADDRESS, StoredPack, count_damaged_payloads, visit_packs};
+use crate::packs::{FIRST_PACKED_ADDRESS, StoredPack, count_damaged_payloads, read_archive_state, visit_packs};
 use crate::rebuild::is_index_incomplete;
 use crate::record::Records;
 use crate::recovery::{Thoroughness, is_rebuild_unfinished, recover_store};
@@ -60,7 +61,7 @@ pub fn check_directory(config: &StoreConfig) -> Result<RepairReport> {
     let mut report = RepairReport::default();
     check_identity(config, &mut report.problems)?;
     let records = Records::open_for_lookup(&config.directory).bypass_cache(u64::MAX);
-    reload_index_files(&config.directory);
+    reload_index_files(&config.directory)?;
     let index_file = IndexFile::detect_format(&config.directory)?;
     if index_file.is_empty()? {
         if read_generation(&config.directory).is_some() || records.segments.find_end_address().is_ok_and(|end| end > 0)
@@ -90,20 +91,40 @@ pub fn check_directory(config: &StoreConfig) -> Result<RepairReport> {
 /// Counts the payloads that the index lists in one pack, and that are not intact in the given bytes of it.
 pub type DamageCounter<'a> = &'a dyn Fn(Bytes) -> Result<u64>;
 
+/// What a stopped station's index knows of its archive.
+#[derive(Default)]
+pub struct KnownPacks {
+    /// The indexed packs, and the damaged ones that the station has dropped.
+    pub hashes: HashSet<blake3::Hash>,
+    /// See [`crate::ArchiveState::is_synchronized`].
+    pub is_synchronized: bool,
+}
+
 /// Passes each pack in a stopped station's index to `visit`, and changes nothing.
 pub fn visit_indexed_packs(
     config: &StoreConfig,
     mut visit: impl FnMut(&StoredPack, DamageCounter) -> Result<()>,
-) -> Result<()> {
+) -> Result<KnownPacks> {
     let _lock = DirectoryLock::acquire(&config.directory)?;
     let index_file = IndexFile::detect_format(&config.directory)?;
     if index_file.is_empty()? {
-        return Ok(());
+        return Ok(KnownPacks::default());
     }
-    let connection = index_file.open_reader()?;
+    let (connection, mut known) = (index_file.open_reader()?, KnownPacks::default());
     visit_packs(&connection, |pack| {
+        known.hashes.insert(pack.stored.hash);
         visit(&pack.stored, &|bytes| count_damaged_payloads(&connection, pack.number, bytes))
-    })
+    })?;
+    // The index of an earlier release may lack these tables.
+    if connection.table_exists(None, "damaged_packs")? {
+        for hash in
+            connection.prepare("SELECT hash FROM damaged_packs")?.query_map([], |row| row.get::<_, [u8; 32]>(0))?
+        {
+            known.hashes.insert(hash?.into());
+        }
+        known.is_synchronized = read_archive_state(&connection)?.is_synchronized;
+    }
+    Ok(known)
 }
 
 fn describe_corrected_pages(page_count: u64) -> Option<String> {
@@ -129,7 +150,7 @@ pub fn repair_directory(config: &StoreConfig, forces_rebuild: bool) -> Result<Re
     {
         let _lock = DirectoryLock::acquire(&config.directory)?;
         check_identity(config, &mut problems)?;
-        reload_index_files(&config.directory);
+        reload_index_files(&config.directory)?;
         match IndexFile::detect_format(&config.directory).and_then(|file| file.correct_pages(true)) {
             // The recovery decides whether to wait for the disk.
             Err(StoreError::IndexUnreadable(_)) => {}

@@ -86,6 +86,13 @@ impl DamageReport {
                     .into(),
             );
         }
+        if self.quarantine.has_used_other_disk {
+            warnings.push(
+                "this node has run on another disk, for example beneath the mount point; `cairn import` any observations \
+                 that are only there, then delete quarantine/other-disk-used"
+                    .into(),
+            );
+        }
         if self.retained_bytes > 0 {
             let retained_bytes = self.retained_bytes;
             warnings.push(format!(

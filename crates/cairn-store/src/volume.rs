@@ -50,6 +50,8 @@ pub struct Volume {
     pub scrub_cursor: AtomicI64,
     pub capacity: CapacityMeter,
     pub pack_reader: OnceLock<Arc<dyn PackReader>>,
+    /// The last argument of [`crate::Store::announce_unindexed_packs`].
+    pub has_unindexed_packs: AtomicBool,
     /// The id prefixes of sole copies whose last read failed with a media error.
     pub unreadable: Mutex<BTreeMap<Alias, u64>>,
     pub retained: Mutex<RetainedRanges>,
@@ -131,6 +133,7 @@ impl Volume {
             capacity: CapacityMeter::new(config, interim),
             rebuild: interim.map(|state| Rebuild::new(config, state)),
             pack_reader: OnceLock::new(),
+            has_unindexed_packs: false.into(),
             unreadable: Mutex::default(),
             retained: Mutex::default(),
             removals: RemovalLog::default(),

@@ -28,7 +28,7 @@ use super::Api;
 use super::connections::Connection;
 use super::extract::Segment;
 use super::metering::{HeldMemory, attach_guard};
-use super::observations::{build_not_held_error, wait_for_packed_copy};
+use super::observations::{build_not_held_error, confirm_absence, wait_for_packed_copy};
 use super::openapi::Payload;
 use super::problem::{ApiError, ApiResult};
 use crate::{NodeError, NodeHandle};
@@ -90,7 +90,12 @@ pub async fn get_payload(
     {
         result = api.node.run_on_store(read_payload).await?;
     }
-    result?.ok_or_else(|| build_not_held_error(&api.node, id))
+    match result {
+        Ok(Some(response)) => Ok(response),
+        Ok(None) => Err(build_not_held_error(&api.node, id).await),
+        Err(error @ StoreError::Corrupt(_)) => Err(confirm_absence(&api.node, id).await.err().unwrap_or(error.into())),
+        Err(error) => Err(error.into()),
+    }
 }
 
 struct Download {

@@ -103,7 +103,10 @@ async fn find_envelope(node: &NodeHandle, id: ObservationId) -> ApiResult<(State
     for envelope in find_held_envelopes(node, id).await? {
         copies.push((convert_state(node.get_custody_state(envelope.alias()).await?), envelope));
     }
-    copies.into_iter().max_by_key(|(state, _)| *state).ok_or_else(|| build_not_held_error(node, id))
+    match copies.into_iter().max_by_key(|(state, _)| *state) {
+        Some(copy) => Ok(copy),
+        None => Err(build_not_held_error(node, id).await),
+    }
 }
 
 /// Returns the envelopes under which `id` is held, also by a packed copy that is replacing a damaged one.
@@ -138,13 +141,20 @@ fn convert_state(state: CustodyState) -> State {
     }
 }
 
-/// Returns status 404 for an `id` that was not found, or 503 if the index may only lack its row.
-pub fn build_not_held_error(node: &NodeHandle, id: ObservationId) -> ApiError {
-    if node.store().is_rebuilding() {
-        let detail =
-            format!("this station is rebuilding its index, and cannot tell whether it holds id {id}; ask another");
-        return ApiError::new(StatusCode::SERVICE_UNAVAILABLE, detail);
+/// Fails with status 503 if the index may only lack the row of `id`, which a request has not found.
+pub async fn confirm_absence(node: &NodeHandle, id: ObservationId) -> ApiResult<()> {
+    if node.run_on_store(move |store| store.is_certainly_absent(id)).await?? {
+        return Ok(());
     }
-    ApiError::new(StatusCode::NOT_FOUND, format!("id {id} is not held here; another node may hold it"))
-        .with_field("id", Some(id.to_string()))
+    let activity = if node.store().is_rebuilding() { "rebuilding its index" } else { "still indexing records" };
+    let detail = format!("this node is {activity}, and cannot tell whether it holds id {id}; retry, or ask another");
+    Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, detail))
+}
+
+/// Returns status 404 for an `id` that was not found, unless [`confirm_absence`] fails.
+pub async fn build_not_held_error(node: &NodeHandle, id: ObservationId) -> ApiError {
+    confirm_absence(node, id).await.err().unwrap_or_else(|| {
+        ApiError::new(StatusCode::NOT_FOUND, format!("id {id} is not held here; another node may hold it"))
+            .with_field("id", Some(id.to_string()))
+    })
 }

@@ -50,10 +50,6 @@ impl ArchiveHandle for ArchiveControl {
 }
 
 impl Config {
-    fn get_bundle_directory(&self) -> Option<PathBuf> {
-        self.path.as_ref().map(|path| path.with_file_name(""))
-    }
-
     fn list_binding_directories(&self) -> Vec<PathBuf> {
         [self.data_directory.clone()].into_iter().chain(self.get_bundle_directory()).collect()
     }

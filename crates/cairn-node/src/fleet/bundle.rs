@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use cairn_model::fleet::NodeId;
 use cairn_model::record::Record;
-use cairn_store::Store;
+use cairn_store::{Store, record_new_disk};
 use rustls_pki_types::pem::PemObject;
 use rustls_pki_types::{CertificateDer, PrivateKeyDer};
 
@@ -78,7 +78,8 @@ impl Bundle {
 /// Prepares the data directory of the bundle in `bundle_directory`, for a new or replaced disk. It refuses a used one.
 pub fn initialize_data_directory(bundle_directory: &Path) -> Result<()> {
     let Bundle { config, id, assembler, .. } = Bundle::load(bundle_directory)?;
-    Ok(Store::initialize(&config.data_directory, &config.name, assembler.get_fleet().nodes[id.index()].role)?)
+    Store::initialize(&config.data_directory, &config.name, assembler.get_fleet().nodes[id.index()].role)?;
+    Ok(record_new_disk(bundle_directory, &config.data_directory)?)
 }
 
 /// Returns the hash that binds a data directory to the fleet of the bundle in `directory`.

@@ -13,7 +13,7 @@ use super::page_checksum::{PAGE_BYTES, PageState, seal_page, unseal_page};
 use super::vfs::{register_vfs, reserve_trailers};
 use super::{INDEX_FILE, LOG_FILE, SHARED_MEMORY_FILE};
 use crate::directory::{remove_if_present, sync_directory};
-use crate::error::{Result, StoreError, ignore_not_found, ignore_unlisted_file, is_media_error};
+use crate::error::{Result, StoreError, ignore_unlisted_file, is_media_error};
 use crate::page_cache::{drop_cached_pages, reload_from_disk};
 use crate::upgrade::measure_available_bytes;
 
@@ -29,18 +29,18 @@ fn convert_read_error(error: io::Error) -> StoreError {
 }
 
 /// Makes SQLite read what the disk holds of the index in `directory`. No connection of this process may be open.
-pub fn reload_index_files(directory: &Path) {
-    reload_log(directory);
+pub fn reload_index_files(directory: &Path) -> io::Result<()> {
     let _ = File::open(directory.join(INDEX_FILE)).map(|file| drop_cached_pages(&file));
+    reload_log(directory)
 }
 
 /// A clean stop empties the log. After any other, its last commits may be only in the page cache, and later commits would
 /// depend on them. The database needs no reload for that, because the log outlasts every failed checkpoint.
-pub fn reload_log(directory: &Path) {
-    let file = File::options().read(true).write(true).open(directory.join(LOG_FILE));
-    if let Err(error) = ignore_not_found(file.and_then(|file| reload_from_disk(&file))) {
-        tracing::warn!(%error, "cannot read {LOG_FILE} from the disk");
-    }
+pub fn reload_log(directory: &Path) -> io::Result<()> {
+    // SQLite can append to no log that fails to open, and reports that error itself.
+    let Ok(file) = File::options().read(true).write(true).open(directory.join(LOG_FILE)) else { return Ok(()) };
+    reload_from_disk(&file)
+        .map_err(|error| io::Error::new(error.kind(), format!("cannot make {LOG_FILE} durable: {error}")))
 }
 
 #[derive(Clone)]

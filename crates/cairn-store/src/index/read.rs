@@ -11,9 +11,8 @@ use rusqlite::{Connection, OptionalExtension};
 
 use super::file::IndexFile;
 use crate::error::{Result, StoreError};
-use crate::rebuild::{INTERIM_ENTRY_KEY, UNEXAMINED_ENTRY_KEY};
 
-/// The store's own entries start with a zero byte. The keys of the state machine's start with a letter.
+/// The store's own entries start with a zero byte and a small letter. The state machine's start with a letter.
 pub const UNMARKED_ENTRY_KEY: &[u8] = b"\0unmarked";
 /// Each connection takes two file descriptors, and has its own page cache.
 const MAX_CONNECTION_COUNT: usize = 16;
@@ -105,9 +104,10 @@ pub fn select_alias_set(connection: &Connection, sql: &str, parameters: impl rus
 
 /// Returns the state machine's entries, sorted by key.
 pub fn read_entries(connection: &Connection) -> Result<Vec<(Bytes, Bytes)>> {
-    let mut statement = connection.prepare("SELECT key, value FROM entries WHERE key NOT IN (?, ?, ?) ORDER BY key")?;
+    let mut statement =
+        connection.prepare("SELECT key, value FROM entries WHERE key NOT BETWEEN x'0061' AND x'007b' ORDER BY key")?;
     let decode = |row: &rusqlite::Row| Ok((row.get::<_, Vec<u8>>(0)?.into(), row.get::<_, Vec<u8>>(1)?.into()));
-    statement.query_and_then([UNMARKED_ENTRY_KEY, INTERIM_ENTRY_KEY, UNEXAMINED_ENTRY_KEY], decode)?.collect()
+    statement.query_and_then([], decode)?.collect()
 }
 
 /// Decodes the entry of `key`, or returns the default if there is none.

@@ -315,7 +315,7 @@ impl IndexChange<'_> {
             record_packed_removal(self.connection, &row.location)?;
         }
         if self.profile.is_archive {
-            request_other_copies(self.connection, row.arrival)?;
+            request_other_copies(self.connection, row)?;
         }
         self.mark_stream_changed(row.location.alias.stream)?;
         let (stream, word, bit) = locate_bit(row.location.alias);
@@ -332,8 +332,22 @@ impl IndexChange<'_> {
         if location.address >= FIRST_PACKED_ADDRESS {
             return Ok(());
         }
+        self.set_entry(&encode_corrupt_key(location.address), None)?;
         let addresses = [location.address, location.get_end_address()];
         self.execute("INSERT OR REPLACE INTO tombstones VALUES (?, ?)", addresses.map(u64::cast_signed))
+    }
+
+    /// As [`Self::insert_tombstone`], for a record that has failed its verification. An operator may restore its bytes, so
+    /// recovery adopts it if it is intact.
+    pub fn insert_corrupt_tombstone(&self, location: &Location) -> Result<()> {
+        self.insert_tombstone(location)?;
+        self.set_entry(&encode_corrupt_key(location.address), (location.address < FIRST_PACKED_ADDRESS).then_some(&[]))
+    }
+
+    /// Returns whether the record at `address` was deleted although it may have been intact.
+    pub fn is_record_deleted(&self, address: u64) -> Result<bool> {
+        let sql = "SELECT 1 FROM tombstones WHERE address = ? AND NOT EXISTS (SELECT 1 FROM entries WHERE key = ?)";
+        Ok(self.connection.prepare_cached(sql)?.exists((address.cast_signed(), encode_corrupt_key(address)))?)
     }
 
     /// Notes that the store was opened, for the listing cursors that it issues from now on.
@@ -348,6 +362,7 @@ impl IndexChange<'_> {
 
     /// All earlier holes must be synced before the commit.
     pub fn clear_tombstones(&self) -> Result<()> {
+        self.execute("DELETE FROM entries WHERE key BETWEEN ? AND ?", [0, u64::MAX].map(encode_corrupt_key))?;
         self.execute("DELETE FROM tombstones WHERE true", [])
     }
 
@@ -396,4 +411,9 @@ impl IndexChange<'_> {
         self.execute("RELEASE change", [])?;
         Ok(refusal)
     }
+}
+
+/// Returns the key of the empty entry that marks the tombstone at `address` as that of a corrupt record.
+fn encode_corrupt_key(address: u64) -> Vec<u8> {
+    [&b"\0corrupt"[..], &address.to_be_bytes()].concat()
 }

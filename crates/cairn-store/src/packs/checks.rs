@@ -10,6 +10,7 @@ use cairn_model::alias::AliasSet;
 use rusqlite::{Connection, OptionalExtension};
 
 use super::adoption::recover_entries;
+use super::awaited::{delete_awaited_copies, insert_awaited_copy};
 use super::{
     FIRST_PACKED_ADDRESS, IndexedPack, OFFSET_BIT_COUNT, PackEntry, get_address_parameters, get_pack_number,
     select_packs,
@@ -17,6 +18,7 @@ use super::{
 use crate::config::Notice;
 use crate::error::Result;
 use crate::index::read::select_alias_set;
+use crate::index::row::PayloadRow;
 use crate::index::write::{locate_bit, split_into_words};
 use crate::record::Location;
 use crate::store::Store;
@@ -49,12 +51,17 @@ pub fn record_packed_removal(connection: &Connection, location: &Location) -> Re
 }
 
 /// For a row that is removed. The packs with other records of its payload become due, and their checks index one.
-pub fn request_other_copies(connection: &Connection, arrival: i64) -> Result<()> {
+pub fn request_other_copies(connection: &Connection, row: &PayloadRow) -> Result<()> {
+    let arrival = row.arrival;
     let mut delete_copy = connection.prepare_cached("DELETE FROM packed_copies WHERE arrival = ? RETURNING address")?;
     let mut delete_spares = connection.prepare_cached("DELETE FROM spare_copies WHERE arrival = ? RETURNING number")?;
     let copies = delete_copy.query_map([arrival], |row| Ok(get_pack_number(row.get::<_, i64>(0)?.cast_unsigned())))?;
     let numbers = copies.chain(delete_spares.query_map([arrival], |row| row.get(0))?);
-    numbers.collect::<Result<Vec<u32>, _>>()?.into_iter().try_for_each(|number| mark_due(connection, number))
+    for number in numbers.collect::<Result<Vec<u32>, _>>()? {
+        mark_due(connection, number)?;
+        insert_awaited_copy(connection, row.id_prefix, number)?;
+    }
+    Ok(())
 }
 
 fn mark_due(connection: &Connection, number: u32) -> Result<()> {
@@ -201,6 +208,7 @@ impl Store {
             let sql =
                 "UPDATE packs SET verified_at = ?, due_at = NULL, failure_count = 0, error = NULL WHERE number = ?";
             connection.execute(sql, (now, number))?;
+            delete_awaited_copies(connection, number)?;
             if !was_unverified {
                 return Ok(notices);
             }

@@ -1,6 +1,7 @@
 //! Which payloads an outage of the object store affects, so that the station's receipts do not count for them.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 
 use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::storage::Unreadable;
@@ -47,6 +48,7 @@ impl Store {
 
     /// Passes [`Notice::UnindexedPacksChanged`] to the listener.
     pub fn announce_unindexed_packs(&self, has_unindexed_packs: bool) {
+        self.volume().has_unindexed_packs.store(has_unindexed_packs, Ordering::SeqCst);
         (self.volume().listener)(Notice::UnindexedPacksChanged { has_unindexed_packs });
     }
 

@@ -7,6 +7,7 @@ use cairn_model::chunk::get_chunk_indexes;
 use cairn_model::storage::get_allocated_bytes;
 use rusqlite::Connection;
 
+use super::awaited::delete_awaited_copies;
 use super::checks::record_damaged_object;
 use super::upload::insert_plan;
 use super::{IndexedPack, add_packed_totals, find_pack, get_address_parameters, get_pack_number, get_pack_offset};
@@ -104,6 +105,7 @@ impl Store {
             if removed_count > 0 {
                 record_damaged_object(group.index.connection)?;
             }
+            delete_awaited_copies(group.index.connection, number)?;
             Ok(group.index.connection.execute(sql, (number, parameters[0], parameters[1])).map(drop)?)
         })?;
         Ok(removed_count)

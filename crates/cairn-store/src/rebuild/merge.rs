@@ -41,7 +41,7 @@ pub fn merge_interim_index(
     })?;
     let (directory, interim_state) = (config.directory.join(BUILD_DIRECTORY), interim.state);
     interim.close_without_log()?;
-    reload_index_files(&directory);
+    reload_index_files(&directory)?;
     let file = IndexFile::with_checksums(&directory);
     // A copy of the data directory may lack the file, or have that of another rebuild.
     if read_unexamined_state(&file.open_reader()?)?.is_none_or(|built| built.end_address != state.end_address) {

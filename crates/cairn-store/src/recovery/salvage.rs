@@ -24,7 +24,7 @@ use rusqlite::Connection;
 use self::pending_headers::{SalvagedBlock, read_pending_blocks, restore_pending_blocks};
 use super::probe::find_rows_beyond_files;
 use crate::directory::{
-    DAMAGED_GENERATION, Directory, read_generation, read_segment_count, remove_if_present, sync_directory,
+    DAMAGED_GENERATION, Directory, read_generation, read_unmarked_custody, remove_if_present, sync_directory,
     write_file_atomically,
 };
 use crate::error::{Result, StoreError, ignore_unlisted_file, is_media_error};
@@ -223,10 +223,7 @@ impl Salvage {
             salvage.pending_blocks = read_pending_blocks(connection, &directory.path);
         }
         match connection.as_ref().map_err(Clone::clone).and_then(|it| salvage.add_absent_records(it, records)) {
-            Err(error) if error.is_index_damage() => {
-                skipped.record_error(error);
-                salvage.add_missing_segments(&directory.path, records)?;
-            }
+            Err(error) if error.is_index_damage() => skipped.record_error(error),
             result => result?,
         }
         let is_outdated = connection.as_ref().is_ok_and(|it| has_lost_commits(it, &directory.path, &mut skipped));
@@ -236,6 +233,13 @@ impl Salvage {
             check_read_timeout(&directory.path, is_forced, error)?;
         }
         salvage.is_complete = !is_outdated && !is_incomplete && !skipped.has_error;
+        if !salvage.is_complete {
+            salvage.add_missing_segments(directory, records);
+        }
+        if let Some(mut custody) = read_unmarked_custody(&directory.path).filter(|it| !it.is_empty()) {
+            custody.insert_all(&salvage.get_custody());
+            salvage.custody = Some(custody.to_encoded());
+        }
         if is_outdated {
             tracing::error!("the latest control records are lost");
             directory.quarantine.mark_control_records_lost()?;
@@ -282,16 +286,17 @@ impl Salvage {
     }
 
     /// For an index that cannot tell which records the missing files had.
-    fn add_missing_segments(&mut self, directory: &Path, records: &Records) -> Result<()> {
-        for segment in 0..read_segment_count(directory).max(records.segments.get_segment_count()) {
+    fn add_missing_segments(&mut self, directory: &Directory, records: &Records) {
+        let mut file_count = 0;
+        for segment in 0..directory.min_segment_count.max(records.segments.get_segment_count()) {
             if !records.segments.is_writable(segment) {
                 tracing::error!(segment, "the file of a segment is missing");
                 let addresses = segment * SEGMENT_BYTES..(segment + 1) * SEGMENT_BYTES;
                 self.absent_ranges.push(DamagedRange { addresses, alias: None }.into());
-                self.missing_count += 1;
+                file_count += 1;
             }
         }
-        Ok(())
+        self.missing_count = self.missing_count.max(file_count);
     }
 
     fn decode_file(bytes: &[u8]) -> Option<Self> {

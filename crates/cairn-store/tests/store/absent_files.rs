@@ -84,6 +84,90 @@ fn a_segment_that_is_missing_with_the_index_is_counted_and_can_be_restored_after
 }
 
 #[test]
+fn no_put_recreates_a_missing_last_segment_after_the_loss_of_the_log_or_a_later_loss_of_the_index() {
+    for is_log_lost in [true, false] {
+        let (original, disk) = (Disk::new(ROBOT), Disk::new(ROBOT));
+        drop(original.open_store());
+        let store = original.open_store();
+        (0..4).for_each(|sequence| drop(put_sample(&store, &create_sample(sequence)).unwrap()));
+        copy_directory(original.path(), disk.path());
+        let (path, moved_path) = (disk.path().join(SEGMENT), disk.path().join("moved"));
+        fs::rename(&path, &moved_path).unwrap();
+        if is_log_lost {
+            ["index.sqlite-wal", "index.sqlite-shm"]
+                .iter()
+                .for_each(|it| fs::remove_file(disk.path().join(it)).unwrap());
+        } else {
+            drop(disk.open_store());
+            delete_index(&disk);
+        }
+        put_sample(&disk.open_store(), &create_sample(4)).unwrap();
+        assert!(!path.exists() && count_extracted(&disk) == [1, 1], "is_log_lost: {is_log_lost}");
+        fs::rename(&moved_path, &path).unwrap();
+        repair_directory(&disk.config, false).unwrap();
+        check_samples(&disk.open_store(), 0..5);
+    }
+}
+
+#[test]
+fn a_directory_that_has_lost_all_its_data_reports_that_if_its_owner_file_or_its_bundle_remains() {
+    for has_bundle in [false, true] {
+        let (mut disk, bundle) = (Disk::new(ROBOT), tempfile::tempdir().unwrap());
+        disk.config.bundle_directory = has_bundle.then(|| bundle.path().into());
+        assert!(!has_missing_records_warning(&disk));
+        put_sample(&disk.open_store(), &create_sample(0)).unwrap();
+        let (path, moved_path) = (disk.path().join(SEGMENT), bundle.path().join("moved"));
+        fs::rename(&path, &moved_path).unwrap();
+        delete_index(&disk);
+        fs::remove_file(disk.path().join("generation")).unwrap();
+        if !has_bundle {
+            fs::write(disk.path().join("owner.json"), "").unwrap();
+        }
+        assert!(has_missing_records_warning(&disk), "has_bundle: {has_bundle}");
+        put_sample(&disk.open_store(), &create_sample(1)).unwrap();
+        fs::rename(&moved_path, &path).unwrap();
+        repair_directory(&disk.config, false).unwrap();
+        check_samples(&disk.open_store(), 0..2);
+    }
+}
+
+#[test]
+fn the_store_beneath_a_mount_point_is_refused_if_it_is_unused_and_reported_otherwise() {
+    for is_hidden_store_used in [false, true] {
+        let (mut hidden, mut mounted, bundle) = (Disk::new(ROBOT), Disk::new(ROBOT), tempfile::tempdir().unwrap());
+        [&mut hidden, &mut mounted].into_iter().for_each(|it| it.config.bundle_directory = Some(bundle.path().into()));
+        let has_warning = |disk: &Disk| disk.open_store().read_damage_report().unwrap().quarantine.has_used_other_disk;
+        assert!(!is_hidden_store_used || !has_warning(&hidden));
+        cairn_store::record_new_disk(bundle.path(), mounted.path()).unwrap();
+        assert!(!has_warning(&mounted));
+        if is_hidden_store_used {
+            assert!(has_warning(&hidden));
+        } else {
+            let message = Store::open(&hidden.config).err().expect("a refusal").to_string();
+            assert!(message.contains("names another disk"), "{message}");
+        }
+        assert_eq!(has_warning(&mounted), is_hidden_store_used);
+    }
+}
+
+#[test]
+fn a_record_that_is_restored_after_a_crash_during_its_removal_is_adopted() {
+    for node in [ROBOT, STATION] {
+        let mut disk = fill_disk(node);
+        let (path, address) = (disk.path().join(SEGMENT), locate_record(&disk, 2).1);
+        let intact_bytes = fs::read(&path).unwrap();
+        invert_byte(&path, address);
+        let images = record_crash_images(&mut disk);
+        repair_directory(&disk.config, false).unwrap();
+        for (step, image) in images.try_iter() {
+            fs::write(image.path().join(SEGMENT), &intact_bytes).unwrap();
+            assert_eq!(repair_directory(&image.config, false).unwrap().lost, [], "{node:?}, {step:?}");
+            check_samples(&image.open_store(), 0..4);
+        }
+    }
+}
+
+#[test]
 fn a_rebuild_counts_the_rows_of_a_missing_segment() {
     let disk = fill_disk(STATION);
     fs::remove_file(disk.path().join(SEGMENT)).unwrap();

@@ -105,6 +105,23 @@ fn a_custody_mark_that_failed_until_a_stop_is_written_after_the_next_start() {
 }
 
 #[test]
+fn a_custody_mark_that_was_never_written_survives_the_loss_of_the_index() {
+    let mut disk = Disk::new(ROBOT);
+    (0..2).for_each(|sequence| drop(receive_sample(&disk.open_store(), &create_sample(sequence)).unwrap()));
+    disk.config.fault_injector = Arc::new(move |step| match step {
+        DurableStep::WriteSegment => Err(io::Error::other("injected")),
+        _ => Ok(()),
+    });
+    let transaction = Transaction { to_custody: create_set([0]), ..Transaction::default() };
+    commit_transaction(&disk.open_store(), transaction).unwrap();
+    disk.config.fault_injector = Arc::new(|_| Ok(()));
+    for _ in 0..2 {
+        delete_index(&disk);
+        assert_eq!(disk.restore_store().1.custody, create_set([0]));
+    }
+}
+
+#[test]
 fn a_custody_mark_that_failed_is_written_by_the_next_group() {
     let (mut disk, is_failing) = (Disk::new(ROBOT), Arc::new(AtomicBool::new(false)));
     let flag = is_failing.clone();

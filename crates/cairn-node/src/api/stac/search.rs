@@ -149,8 +149,11 @@ pub async fn list_items(
 pub async fn get_item(api: Api, origin: Origin, Segment((kind, id)): Segment<(String, String)>) -> ApiResult<Response> {
     let id = id.parse().map_err(|error| ApiError::new(StatusCode::NOT_FOUND, error))?;
     let envelopes = find_held_envelopes(&api.node, id).await?;
-    let envelope = envelopes.first().filter(|envelope| envelope.header().metadata.kind == kind);
-    let envelope = envelope.ok_or_else(|| build_not_held_error(&api.node, id))?;
+    let Some(envelope) = envelopes.first() else { return Err(build_not_held_error(&api.node, id).await) };
+    if envelope.header().metadata.kind != kind {
+        let detail = format!("id {id} is not of kind {kind:?}");
+        return Err(ApiError::new(StatusCode::NOT_FOUND, detail).with_field("id", Some(id.to_string())));
+    }
     let now = api.node.now();
     let corrections = api.node.run_on_store(move |store| read_corrections(store, [id], now)).await??;
     Ok(encode_geojson(build_item(&origin, &api.node.get_snapshot().fleet, envelope, &corrections)))
