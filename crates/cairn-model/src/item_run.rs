@@ -46,7 +46,7 @@ use crate::value::Kind;
 const OUTLINE_MARGIN_M: f64 = 1.0;
 
 /// Changes with the meaning of a run's bytes, so that stored runs are built again.
-pub const RUN_FORMAT: i64 = 2;
+pub const RUN_FORMAT: i64 = 3;
 
 /// Returns the largest radius in a bucket whose cell has `resolution`: 303 m at resolution 10.
 pub fn get_max_entry_radius_m(resolution: Resolution) -> f64 {

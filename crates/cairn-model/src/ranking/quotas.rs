@@ -30,12 +30,22 @@ struct SourceAmounts {
     listed: Amount,
 }
 
+/// A required item whose size counts in the claim of its source under `max_bytes`.
+#[derive(Clone, Copy, PartialEq)]
+pub struct ByteClaim {
+    pub own_value: f64,
+    /// What the source's more valuable items leave of half of the limit.
+    pub remaining_bytes: u64,
+}
+
 #[derive(Clone)]
 pub struct SourceQuotas {
     limits: Amount,
     /// The sum over `by_source`.
     required: Amount,
     by_source: FxHashMap<NodeId, SourceAmounts>,
+    /// By descending value.
+    byte_claims: FxHashMap<NodeId, Vec<ByteClaim>>,
 }
 
 impl SourceQuotas {
@@ -45,7 +55,8 @@ impl SourceQuotas {
             item_count: query.limit.map_or(u64::MAX, |limit| limit as u64),
             size_bytes: query.max_bytes.unwrap_or(u64::MAX),
         };
-        let mut quotas = Self { limits, required: Amount::default(), by_source: FxHashMap::default() };
+        let (by_source, byte_claims) = Default::default();
+        let mut quotas = Self { limits, required: Amount::default(), by_source, byte_claims };
         let mut required =
             Vec::from_iter(required.filter(|candidate| u64::from(candidate.size_bytes) <= limits.size_bytes));
         if query.max_bytes.is_some() {
@@ -53,8 +64,12 @@ impl SourceQuotas {
         }
         for candidate in required {
             let own = &mut quotas.by_source.entry(candidate.source).or_default().required;
-            let size_bytes = u64::from(candidate.size_bytes);
-            let size_bytes = if own.size_bytes + size_bytes <= limits.size_bytes / 2 { size_bytes } else { 0 };
+            let remaining_bytes = limits.size_bytes / 2 - own.size_bytes;
+            let size_bytes = Some(u64::from(candidate.size_bytes)).filter(|it| *it <= remaining_bytes).unwrap_or(0);
+            if size_bytes > 0 && query.max_bytes.is_some() {
+                let claim = ByteClaim { own_value: candidate.with_own_value().0, remaining_bytes };
+                quotas.byte_claims.entry(candidate.source).or_default().push(claim);
+            }
             own.add_item(size_bytes);
             quotas.required.add_item(size_bytes);
         }
@@ -86,6 +101,15 @@ impl SourceQuotas {
             listed.item_count > item_count.div_ceil(2) || listed.size_bytes > size_bytes.div_ceil(2)
         };
         self.by_source.iter().filter(move |(_, amounts)| is_large(amounts.listed)).map(|(source, _)| *source)
+    }
+
+    /// Returns the claims that may have kept an item of up to `max_size_bytes` out of the ranking so far.
+    pub fn into_binding_claims(mut self, max_size_bytes: u32) -> FxHashMap<NodeId, Vec<ByteClaim>> {
+        let listed_bytes = self.by_source.values().map(|amounts| amounts.listed.size_bytes).max().unwrap_or(0);
+        if listed_bytes + u64::from(max_size_bytes) <= self.limits.size_bytes.div_ceil(2) {
+            self.byte_claims.clear();
+        }
+        self.byte_claims
     }
 
     /// Counts `candidate` as listed if its source has room, and returns whether it has.

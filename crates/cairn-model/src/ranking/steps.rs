@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::candidates::{Candidate, Candidates, Membership};
 use super::corrections::Replacements;
-use super::quotas::SourceQuotas;
+use super::quotas::{ByteClaim, SourceQuotas};
 use super::repeats::{Extent, RepeatBounds};
 use super::{Members, RankedItem, Ranking, Selection};
 use crate::Timestamp;
@@ -98,6 +98,8 @@ pub struct Steps {
     exhausted_sources: FxHashMap<NodeId, usize>,
     /// The sources that have over half of a limit, because the others seemed not to need it.
     large_sources: Vec<NodeId>,
+    /// Those that may have excluded an item of another source. An unseen item can lower one, by displacing a larger item.
+    byte_claims: FxHashMap<NodeId, Vec<ByteClaim>>,
     /// By the key of a bucket of repeats.
     repeat_bounds: FxHashMap<u64, RepeatBounds>,
     /// The same over all buckets, by [`KindId`].
@@ -120,6 +122,7 @@ impl Steps {
             first_slots: candidates.iter_first_words().map(|(key, word_index)| (key, 64 * word_index)).collect(),
             exhausted_sources: FxHashMap::default(),
             large_sources: Vec::new(),
+            byte_claims: FxHashMap::default(),
             repeat_bounds: FxHashMap::default(),
             kind_bounds: [RepeatBounds::NONE; MAX_KIND_COUNT],
         };
@@ -170,6 +173,12 @@ impl Steps {
             self.steps.push(Step { stage: Stage::End, value: 0.0, captured_at: 0, remaining_bytes });
         }
         self.large_sources = quotas.iter().flat_map(SourceQuotas::iter_large_sources).collect();
+        let has_several_sources = candidates.entries.windows(2).any(|pair| pair[0].source != pair[1].source);
+        if let Some(quotas) = quotas.filter(|_| has_several_sources) {
+            let sizes = candidates.entries.iter().map(|entry| entry.size_bytes);
+            let max_size_bytes = sizes.filter(|size| u64::from(*size) <= self.max_bytes).max().unwrap_or(0);
+            self.byte_claims = quotas.into_binding_claims(max_size_bytes);
+        }
         if !self.lists_all && self.steps.last().is_some_and(|step| step.stage <= Stage::Superseded) {
             let entries = ranking.items.iter().map(find_entry).enumerate();
             for (position, entry) in entries.filter(|(_, entry)| !entry.is_in_future) {
@@ -183,6 +192,22 @@ impl Steps {
         (&self.listed_indexes, &self.steps, self.do_redundant_compete)
             == (&other.listed_indexes, &other.steps, other.do_redundant_compete)
             && (&self.exhausted_sources, &self.large_sources) == (&other.exhausted_sources, &other.large_sources)
+            && self.byte_claims == other.byte_claims
+    }
+
+    /// Returns whether the item could enter its source's claim of bytes ahead of an item that is in it.
+    fn may_displace_claim(&self, contender: &Contender) -> bool {
+        let max_value = contender.get_own_value() * (1.0 + ROUNDING_SHARE);
+        let has_room = |claims: &Vec<ByteClaim>| {
+            let next = claims.get(claims.partition_point(|claim| claim.own_value > max_value));
+            next.is_some_and(|claim| u64::from(contender.size_bytes) <= claim.remaining_bytes)
+        };
+        contender.membership == Membership::Required
+            && !contender.is_unconfirmed
+            && match contender.source {
+                Some(source) => self.byte_claims.get(&source).is_some_and(has_room),
+                None => self.byte_claims.values().any(has_room),
+            }
     }
 
     /// Returns true only if a superseded item is left out, because an item that is listed before its turn replaces it.
@@ -201,13 +226,15 @@ impl Steps {
             let (tile, offset) = cell.split();
             self.first_slots.get(&(tile, contender.kind)).map(|first| first + u32::from(offset))
         };
-        claims_quota || self.may_be_listed(contender, cells.map(find_slot))
+        claims_quota || self.may_displace_claim(contender) || self.may_be_listed(contender, cells.map(find_slot))
     }
 
     /// As [`Self::may_change_ranking`], for an item in any cells.
     pub fn may_change_ranking_anywhere(&self, contender: &Contender) -> bool {
         let may_claim_quota = contender.membership == Membership::Required && !self.large_sources.is_empty();
-        may_claim_quota || !matches!(self.test_own_value(contender), Outlook::Unlisted)
+        may_claim_quota
+            || self.may_displace_claim(contender)
+            || !matches!(self.test_own_value(contender), Outlook::Unlisted)
     }
 
     /// Returns false only if the item is not among the repeats that decide the value of a candidate which could be listed.

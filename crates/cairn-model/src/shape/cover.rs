@@ -14,10 +14,14 @@ use crate::grid::Position;
 /// Footprints and ground are widened by more than half the diagonal of a leaf, so that even a point contains the centre
 /// of one. A footprint that adds a disc of ground 2 m wide is always found.
 const VISIBILITY: Settings = Settings { leaf_size_m: 0.5, ground_margin_m: 0.5, footprint_margin_m: 0.5 };
-/// Bounds the cost of a footprint, whatever its size. One that needs more squares counts as visible, which is safe.
-const MAX_SQUARE_COUNT: u16 = 1024;
-/// So does one that needs squares below this share of its size. That ends the search at once for wide footprints whose
-/// boundaries almost coincide.
+/// Bounds the cost of a footprint. One whose squares cost more counts as visible, which is safe. But that result depends on
+/// which hidden footprints the caller has left out, so the bound suffices for the whole boundary of one that is 500 m wide.
+const MAX_COST: u32 = 1 << 19;
+/// A square costs this much, plus 1 for each earlier footprint in it, up to [`MAX_SQUARE_COST`].
+const MIN_SQUARE_COST: u32 = 8;
+const MAX_SQUARE_COST: u32 = MAX_COST / 1024;
+/// A square below this share of the footprint's size has the highest cost. That ends the search early for wide footprints
+/// whose boundaries almost coincide.
 const MIN_SQUARE_SHARE: f64 = 1.0 / 512.0;
 /// A share is measured at one random point in each of about this many equal squares of the ground. Its standard error
 /// is then at most `0.5 / sqrt(SAMPLE_COUNT)`, which is 0.008.
@@ -41,10 +45,10 @@ pub struct StackedFootprint {
     pub is_visible: bool,
 }
 
-/// The work that a footprint may still cause. It counts as visible once `square_count` is 0.
+/// The work that a footprint may still cause. It counts as visible once `remaining_cost` is 0.
 #[derive(Clone, Copy, Default)]
 struct Budget {
-    square_count: u16,
+    remaining_cost: u32,
     min_level: u8,
 }
 
@@ -79,30 +83,32 @@ fn list_hidden(figures: &Figures, stack: &[u32], tested: &[u32]) -> Vec<u32> {
     for index in tested {
         let min_leaf_count = figures.compute_size_m(*index) * MIN_SQUARE_SHARE / VISIBILITY.leaf_size_m;
         let min_level = (min_leaf_count as u32).max(1).ilog2() as u8;
-        budgets[*index as usize] = Budget { square_count: MAX_SQUARE_COUNT, min_level };
+        budgets[*index as usize] = Budget { remaining_cost: MAX_COST, min_level };
     }
     Quadtree::visit_squares(figures, stack.iter().copied(), VISIBILITY, |tree, square| {
-        if tree.iter_footprints(square).all(|index| budgets[index as usize].square_count == 0) {
+        if tree.iter_footprints(square).all(|index| budgets[index as usize].remaining_cost == 0) {
             return Descent::None;
         }
         if let Some(index) = tree.find_central_footprint(square)
             && tree.test_ground(square, &[square.centre]) == [true]
         {
-            budgets[index as usize].square_count = 0;
+            budgets[index as usize].remaining_cost = 0;
         }
         let mut undecided = FigureBits::new();
         for (position, index) in tree.iter_footprints(square).enumerate() {
             let budget = &mut budgets[index as usize];
             let is_too_small = square.level < budget.min_level.into();
-            budget.square_count = if is_too_small { 0 } else { budget.square_count.saturating_sub(1) };
+            let cost =
+                if is_too_small { MAX_SQUARE_COST } else { MAX_SQUARE_COST.min(MIN_SQUARE_COST + position as u32) };
+            budget.remaining_cost = budget.remaining_cost.saturating_sub(cost);
             if position % 64 == 0 {
                 undecided.push(0);
             }
-            undecided[position / 64] |= u64::from(budget.square_count > 0) << (position % 64);
+            undecided[position / 64] |= u64::from(budget.remaining_cost > 0) << (position % 64);
         }
         if undecided.iter().all(|word| *word == 0) { Descent::None } else { Descent::Around(undecided) }
     });
-    tested.iter().copied().filter(|index| budgets[*index as usize].square_count > 0).collect()
+    tested.iter().copied().filter(|index| budgets[*index as usize].remaining_cost > 0).collect()
 }
 
 /// The points at which shares of one ground are measured. Equal grounds have equal points.
@@ -205,4 +211,36 @@ fn draw_points(leaf: &Square) -> [Coord; LEAF_POINT_COUNT] {
         });
         leaf.centre + Coord { x: x * leaf.half_size.x, y: y * leaf.half_size.y }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::executor::SerialExecutor;
+
+    /// The second disc adds no ground to the first, and the third has almost the boundary of both.
+    fn assert_inner_discs_hidden(radius_m: f64) {
+        let centre = Coord { x: -150.0, y: 68.0 };
+        let mut figures = Figures::new(&Shape::from_disc(centre, 4.0 * radius_m));
+        let [outer, hidden, inner] = [0.2, 0.1, 0.0].map(|margin_m| figures.add_disc(centre, radius_m + margin_m));
+        for stack in [&[outer, hidden, inner][..], &[outer, inner]] {
+            let mut footprints =
+                Vec::from_iter(stack.iter().map(|&figure_index| StackedFootprint { figure_index, is_visible: false }));
+            mark_visible(&figures, &mut footprints, &SerialExecutor::UNDIVIDED);
+            let is_exact = footprints.iter().all(|it| it.is_visible == (it.figure_index == outer));
+            assert!(is_exact, "a hidden disc of {stack:?} counts as visible");
+        }
+    }
+
+    #[test]
+    fn a_hidden_footprint_does_not_change_the_result_of_a_later_one() {
+        assert_inner_discs_hidden(250.0);
+    }
+
+    /// A known issue: the proof exceeds [`MAX_COST`].
+    #[test]
+    #[should_panic(expected = "counts as visible")]
+    fn a_wide_footprint_with_almost_the_boundary_of_an_earlier_one_is_hidden() {
+        assert_inner_discs_hidden(2000.0);
+    }
 }

@@ -4,6 +4,7 @@
 //! In every snapshot, a run that is not stale and its rows of `unsealed_rows` together stand for all rows of their key and
 //! period. A new row is listed in `unsealed_rows`. Anything that changes the meaning of an entry makes its run stale.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use cairn_model::Timestamp;
@@ -165,6 +166,12 @@ pub fn record_insertion(connection: &Connection, key: Tile, row: RowKey, id_pref
         // It matters only once the payload is deleted, which makes the run stale.
         Holding::Header => Ok(()),
     }
+}
+
+/// Call it for each new payload of the observation `id_prefix`, with its `keys`. A run under another key may have that id.
+pub fn record_repeat(connection: &Connection, id_prefix: u64, keys: &BTreeSet<Tile>) -> Result<()> {
+    let mut rows = list_payload_rows(connection, id_prefix)?.into_iter().filter(|(key, _)| !keys.contains(key));
+    rows.try_for_each(|(key, row)| record_deletion(connection, key, row.captured_at))
 }
 
 /// Call it for each deleted row of `tiles`.

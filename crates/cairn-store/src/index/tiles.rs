@@ -22,7 +22,7 @@ use rusqlite::Connection;
 
 use super::corrections::{Successor, delete_successor};
 use super::item_row::{ItemRow, count_unused_bits};
-use super::runs::{RowKey, record_correction, record_insertion};
+use super::runs::{RowKey, record_correction, record_insertion, record_repeat};
 use super::write::MAX_INLINE_ENVELOPE_BYTES;
 use crate::error::Result;
 
@@ -146,6 +146,9 @@ impl SpatialRows {
         if profile.is_archive {
             let row = RowKey { holding, captured_at: self.captured_at, arrival };
             self.keys.iter().try_for_each(|key| record_insertion(connection, *key, row, self.id_prefix))?;
+            if holding == Holding::Payload {
+                record_repeat(connection, self.id_prefix, &self.keys)?;
+            }
             let mut predecessors = self.successor.iter().flat_map(Successor::iter_predecessors);
             predecessors.try_for_each(|prefix| record_correction(connection, prefix))?;
         }
@@ -189,6 +192,11 @@ fn coarsen_tile(tile: Tile, resolution: Resolution) -> Tile {
 
 fn to_anchor(cell: Cell, resolution: Resolution) -> Tile {
     Tile(coarsen_tile(cell.split().0, resolution).0 | ANCHOR_FLAG)
+}
+
+/// Returns 0 for a tile, 1 for a coarse tile and 2 for an anchor. All keys of one row have the same level.
+pub fn get_key_level(key: Tile, resolution: Resolution) -> u8 {
+    u8::from(key == coarsen_tile(key, resolution)) + u8::from(key.0 & ANCHOR_FLAG != 0)
 }
 
 /// Returns whether `key` is the one key of an observation that follows from the `cell` of its position.

@@ -1,8 +1,9 @@
 //! Divides the rows of one key into the entries of a run and the rest. The sealer and queries share it, so they agree.
 
 use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, StreamId};
 use cairn_model::fleet::Retractions;
-use cairn_model::grid::{Cell, Tile};
+use cairn_model::grid::{Cell, Resolution, Tile};
 use cairn_model::item_run::RunBuilder;
 use cairn_model::shape::Rasterizer;
 use cairn_model::value::ValueModel;
@@ -15,7 +16,7 @@ use crate::error::Result;
 use crate::index::corrections::find_corrections;
 use crate::index::item_row::{ItemRow, decode_id_prefix, get_item_bytes};
 use crate::index::runs::{Period, RowKey, find_predecessors};
-use crate::index::tiles::{Holding, is_owner_key};
+use crate::index::tiles::{Holding, decode_keys, get_key_level, is_owner_key};
 use crate::store::Store;
 
 /// Rows are held in memory in batches of at most this many.
@@ -167,6 +168,35 @@ fn find_owner_key(key: Tile, cell: Cell) -> Tile {
     Tile(cell.0 | ((1 << bit_count) - 1))
 }
 
+/// Returns whether a payload stands for the observation `id_prefix`, in place of its row of `holding` under `key`.
+///
+/// The keys of a row depend on its length, so the header and the aliases of one id may have keys of different levels. The
+/// payload of the lowest level then counts.
+pub fn is_row_shadowed(
+    snapshot: &impl Snapshot,
+    (key, holding): (Tile, Holding),
+    id_prefix: u64,
+    (filter, resolution): (ScanFilter, Resolution),
+) -> Result<bool> {
+    let level = if holding == Holding::Header { u8::MAX } else { get_key_level(key, resolution) };
+    if level == 0 {
+        return Ok(false);
+    }
+    snapshot.run_read(|snapshot| {
+        let sql = "SELECT stream, sequence, all_tiles FROM payloads WHERE id_prefix = ?";
+        let mut statement = snapshot.prepare_cached(sql)?;
+        for row in statement.query_map([id_prefix.cast_signed()], |row| <(i64, _, Vec<u8>)>::try_from(row))? {
+            let (stream, sequence, all_tiles) = row?;
+            if decode_keys(&all_tiles).next().is_some_and(|other| get_key_level(other, resolution) < level)
+                && !filter.is_deleted(Alias { stream: StreamId(stream.cast_unsigned()), sequence })
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    })
+}
+
 impl<'a, S: Snapshot> RowDivider<'a, S> {
     pub fn new(snapshot: &'a S, model: &'a ValueModel, filter: ScanFilter<'a>) -> Self {
         let (item_row, batch, payload_ids) = Default::default();
@@ -184,6 +214,7 @@ impl<'a, S: Snapshot> RowDivider<'a, S> {
 
     /// Returns the number of rows of payloads. An observation is an entry only under the key of its position, and its rows
     /// under other keys are dropped, but those of a wide one name that key. Dropped too are the headers of the payloads.
+    /// A shadowed row is no entry, so that it counts again after the deletion of the other payload.
     pub fn divide_rows(
         &mut self,
         key: Tile,
@@ -242,7 +273,15 @@ impl<'a, S: Snapshot> RowDivider<'a, S> {
                     }
                 }
                 // The rows of early releases do not mark corrections.
-                Some(cells) if self.item_row.is_correction() != predecessors.is_empty() => {
+                Some(cells)
+                    if self.item_row.is_correction() != predecessors.is_empty()
+                        && !is_row_shadowed(
+                            self.snapshot,
+                            (key, row.holding),
+                            id_prefix,
+                            (self.filter, self.model.resolution),
+                        )? =>
+                {
                     if self.filter.retractions.is_some_and(|retractions| self.item_row.is_retracted(retractions)) {
                         self.builder.add_source(alias.stream.source());
                     } else {

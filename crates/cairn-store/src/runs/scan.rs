@@ -15,12 +15,13 @@ use cairn_model::value::ValueModel;
 use rusqlite::Connection;
 
 use super::pages::{RunBytes, RunPages, SharedSnapshot, Snapshot, WorkCallback, report_work};
-use super::rows::{RowDivider, RowSelection, RowSink};
+use super::rows::{RowDivider, RowSelection, RowSink, is_row_shadowed};
 use super::rules::RunRules;
 use super::summaries::list_unheld_summaries;
 use crate::area_scan::{AreaScan, ScanFilter, ScannedItem, Scanner};
 use crate::error::{Result, StoreError};
 use crate::index::corrections::{StoredCorrection, find_corrections};
+use crate::index::item_row::decode_id_prefix;
 use crate::index::row::find_row;
 use crate::index::runs::{RowKey, find_predecessors, list_payload_rows, list_runs};
 use crate::index::tiles::list_search_keys;
@@ -226,7 +227,12 @@ impl Store {
 
         let (mut items, mut headers, mut runs, mut rows) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         for content in contents {
-            rows.extend(content.rows);
+            for (row, item_bytes) in content.rows {
+                let id_prefix = decode_id_prefix(&item_bytes)?;
+                if !is_row_shadowed(snapshot, (content.key, row.holding), id_prefix, (filter, resolution))? {
+                    rows.push((row, item_bytes));
+                }
+            }
             for (header, bytes) in content.runs {
                 headers.push(header);
                 runs.push((content.key, bytes));

@@ -9,7 +9,6 @@ mod watches;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::f64::consts::TAU;
-use std::ops::Range;
 
 use cairn_model::executor::SerialExecutor;
 use cairn_model::fleet::Area;
@@ -19,7 +18,7 @@ use cairn_model::known_coverage::Amount;
 use cairn_model::observation::Metadata;
 use cairn_model::ranking::{RankedItem, Selection};
 use cairn_model::route::Route;
-use cairn_model::shape::{METRES_PER_DEGREE, Rasterizer, Shape};
+use cairn_model::shape::{METRES_PER_DEGREE, Rasterizer};
 use cairn_model::value::KindId;
 use cairn_store::{RunLimits, RunSealer, SealerProgress};
 use geo::{Coord, LineString, MultiPolygon, Polygon};
@@ -194,34 +193,6 @@ fn assert_defined_values(history: &History, input: &RankingInput, actual: &Ranke
     }
 }
 
-/// An answer also lists a scan whose redundancy would take too long to prove, and that depends on the other candidates. Returns
-/// whether only one of the two unlimited answers lists some scans, after checking point by point that those are redundant.
-fn lists_other_redundant_scans(history: &History, input: &RankingInput) -> bool {
-    let query = Query { limit: None, max_bytes: None, ..input.query.clone() };
-    let input = RankingInput { query: &query, ..*input };
-    let pruned = pruned::rank_area(&input).ok().unwrap().listed;
-    let exhaustive = exhaustive::rank_area(&input, None).ok().unwrap().unwrap().listed;
-    let get_metadata = |alias: Alias| &history.stored[alias.sequence as usize].envelope.header().metadata;
-    for scan in pruned.difference(&exhaustive).iter().chain(exhaustive.difference(&pruned).iter()).map(get_metadata) {
-        let kind = input.fleet.model.get_kind(input.fleet.model.find_kind(&scan.kind)).unwrap();
-        assert!(!kind.is_distinct, "only one answer has {scan:?}");
-        let compute_precedence = |other: &Metadata| kind.compute_precedence(other.importance(), other.captured_at);
-        let is_better =
-            |other: &&Metadata| other.kind == scan.kind && compute_precedence(other) >= compute_precedence(scan);
-        let better = pruned.intersection(&exhaustive).iter().map(get_metadata).filter(is_better).collect::<Vec<_>>();
-        let covers = Vec::from_iter(better.iter().map(|other| other.get_footprint().to_shape().with_margin(1.0)));
-        let (shape, step_count) = (scan.get_footprint().to_shape(), scan.radius_m() as i32 / 2 + 1);
-        let step = Coord { x: 1.0 / scan.position.lat().to_radians().cos(), y: 1.0 } * (2.0 / METRES_PER_DEGREE);
-        for (x, y) in (-step_count..=step_count).flat_map(|x| (-step_count..=step_count).map(move |y| (x, y))) {
-            let offset = Coord { x: step.x * f64::from(x), y: step.y * f64::from(y) };
-            let point = Shape::from_disc(scan.position.to_coord() + offset, 0.0);
-            let is_needed = shape.intersects(&point) && input.area.shape().intersects(&point);
-            assert!(!is_needed || covers.iter().any(|cover| cover.intersects(&point)), "one answer lacks {scan:?}");
-        }
-    }
-    pruned != exhaustive
-}
-
 /// Returns the members from their own read of runs, from the pruned ranking, and from all rows. Each has the ids of `missing`,
 /// and `cells`.
 fn read_included_members(input: &RankingInput, include: &[Include]) -> [serde_json::Value; 3] {
@@ -261,8 +232,7 @@ fn seal_all_runs(sealer: &mut RunSealer) {
 }
 
 /// Queries meet every state of the runs: missing, declared, built, changed during their build, and outdated by a manifest.
-fn check_seeded_histories(seeds: Range<u64>, create_history: fn(u64) -> History) {
-    let (max_inexact_count, mut inexact_count) = ((seeds.end - seeds.start) / 10, 0);
+fn check_seeded_histories(seeds: impl IntoIterator<Item = u64>, create_history: fn(u64) -> History) {
     for seed in seeds {
         let mut history = create_history(seed);
         let max_run_row_count = *[150, 600, 1 << 16].choose(&mut history.rng).unwrap();
@@ -285,12 +255,7 @@ fn check_seeded_histories(seeds: Range<u64>, create_history: fn(u64) -> History)
                 let context = format!("seed {seed}, round {round}, query {query_index}: {query:?}");
                 let actual = pruned::rank_area(&input).ok().unwrap();
                 let expected = exhaustive::rank_area(&input, None).ok().unwrap().unwrap();
-                if actual.ranking.coverage != expected.ranking.coverage && lists_other_redundant_scans(&history, &input)
-                {
-                    inexact_count += 1;
-                } else {
-                    assert_equal_answers(&actual, &expected, &context);
-                }
+                assert_equal_answers(&actual, &expected, &context);
                 if query_index == 0 {
                     assert_defined_values(&history, &input, &actual, &context);
                 } else if query_index == 1 {
@@ -305,8 +270,6 @@ fn check_seeded_histories(seeds: Range<u64>, create_history: fn(u64) -> History)
             }
         }
     }
-    println!("{inexact_count} answers differ in redundant scans");
-    assert!(inexact_count <= max_inexact_count);
 }
 
 #[test]
@@ -319,14 +282,20 @@ fn runs_give_the_exhaustive_answer_with_many_corrections_wide_footprints_and_thi
     check_seeded_histories(0..6, History::with_drawn_mix);
 }
 
+/// A seed takes seconds, so the default ones are those with a scan whose redundancy is hard to prove. `CAIRN_SEEDS=8..200`
+/// selects a range.
 #[test]
-#[ignore = "takes seconds per seed; CAIRN_SEEDS=100..200 selects them"]
 fn runs_give_the_exhaustive_answer_on_many_histories() {
-    let seeds = std::env::var("CAIRN_SEEDS").unwrap_or("8..200".into());
-    let (start, end) = seeds.split_once("..").unwrap();
-    for create_history in [History::with_drawn_mix, History::new] {
-        check_seeded_histories(start.parse().unwrap()..end.parse().unwrap(), create_history);
-    }
+    let seeds = std::env::var("CAIRN_SEEDS").map_or(vec![11, 33, 88], |text| {
+        let (start, end) = text.split_once("..").unwrap();
+        (start.parse().unwrap()..end.parse().unwrap()).collect()
+    });
+    std::thread::scope(|scope| {
+        for create_history in [History::with_drawn_mix, History::new] {
+            let seeds = seeds.clone();
+            scope.spawn(move || check_seeded_histories(seeds, create_history));
+        }
+    });
 }
 
 #[test]

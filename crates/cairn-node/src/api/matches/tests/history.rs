@@ -263,7 +263,7 @@ impl History {
     }
 
     /// Adds observations whose payloads are not held yet. A few repeat the id of another, or correct a recent one.
-    fn draw_observations(&mut self, count: usize) {
+    pub fn draw_observations(&mut self, count: usize) {
         for _ in 0..count {
             let is_dominant = self.rng.random_bool(self.dominant_share);
             let mut source = NodeId(if is_dominant { 0 } else { self.rng.random_range(0..ROBOT_COUNT) });
@@ -294,7 +294,7 @@ impl History {
         results.into_iter().for_each(Result::unwrap);
     }
 
-    /// Stores one payload of robot 0, and returns its index in `stored`.
+    /// Stores one payload of the robot that `metadata` names, and returns its index in `stored`.
     pub fn add_payload(&mut self, metadata: Metadata, size_bytes: usize) -> usize {
         self.add_payload_batch([metadata], size_bytes);
         self.stored.len() - 1
@@ -304,7 +304,8 @@ impl History {
     pub fn add_payload_batch(&mut self, batch: impl IntoIterator<Item = Metadata>, size_bytes: usize) -> AliasSet {
         let (mut aliases, (sender, results)) = (AliasSet::new(), mpsc::channel());
         for metadata in batch {
-            let alias = Alias { stream: StreamId::new(NodeId(0), 1), sequence: self.stored.len() as u32 };
+            let source = self.fleet.nodes.iter().position(|member| member.name == metadata.source).unwrap_or(0);
+            let alias = Alias { stream: StreamId::new(NodeId(source as u16), 1), sequence: self.stored.len() as u32 };
             let envelope =
                 Envelope::sign(&Header::for_payload(metadata, &vec![0; size_bytes]), alias, &AcceptingSigner).unwrap();
             write_payload(&self.store, &envelope, sender.clone());

@@ -1,6 +1,7 @@
 //! Arrangements that the seeded histories almost never draw.
 
 use cairn_model::Timestamp;
+use cairn_model::footprint::Outline;
 use cairn_model::grid::Position;
 
 use super::*;
@@ -74,4 +75,66 @@ fn a_listed_correction_replaces_an_entry_through_a_pending_one() {
     history.copy_and_delete_aliases(pending.clone(), pending);
     let query = Query { limit: Some(20), max_bytes: Some(50), ..Query::default() };
     assert_eq!(rank_sealed_history(&history, &area, &query).listed, last);
+}
+
+#[test]
+fn a_repeated_put_under_keys_of_another_level_is_one_observation() {
+    for is_sealed_before_repeat in [false, true] {
+        let (mut history, centre, area) = create_history();
+        // The line touches several tiles, so the length of its envelope decides the level of its keys.
+        let vertices = [-1250.0, 1250.0].map(|x_m| centre + Coord { x: x_m, y: -45.0 } / METRES_PER_DEGREE);
+        let outline = Outline::Line { vertices: vertices.map(Position::from_coord).into(), width_mm: 2000 };
+        let position = Position::from_coord(centre + Coord { x: 0.0, y: -45.0 / METRES_PER_DEGREE });
+        let create_crack = |length| Metadata {
+            source: "robot-0".into(),
+            captured_at: NOW - 1000,
+            kind: "thaw_hole".into(),
+            position,
+            radius_mm: (outline.compute_radius_m(position) * 1000.0) as u32,
+            importance_e9: 500_000_000,
+            media_type: cairn_model::observation::DEFAULT_MEDIA_TYPE.into(),
+            properties: format!("{{{:length$}}}", ""),
+            outline: Some(outline.clone()),
+            ..Metadata::default()
+        };
+        let query = Query { limit: Some(0), ..Query::default() };
+        let count_hazards = |history: &History| {
+            let coverage = rank_sealed_history(history, &area, &query).ranking.coverage.remove(2);
+            (coverage.item_count, coverage.pending_count)
+        };
+        history.add_payload_batch((0..400).map(create_crack), 8);
+        assert!(!is_sealed_before_repeat || count_hazards(&history) == (400, 0));
+        // From this sequence on, an alias takes one more byte.
+        history.draw_observations((1 << 14) - 400);
+        let repeats = history.add_payload_batch((0..400).map(create_crack), 8);
+        assert_eq!(count_hazards(&history), (400, 0));
+        history.copy_and_delete_aliases(repeats.clone(), repeats);
+        assert_eq!(count_hazards(&history), (400, 0));
+    }
+}
+
+#[test]
+fn an_unlisted_entry_that_lowers_the_bytes_that_its_source_claims_makes_room_for_another_source() {
+    let (mut history, centre, area) = create_history();
+    let create_hole = |robot_index: u32, age_ms: i64| Metadata {
+        source: format!("robot-{robot_index}"),
+        captured_at: NOW - age_ms,
+        kind: "thaw_hole".into(),
+        position: Position::from_coord(centre + Coord { x: 0.0, y: -45.0 / METRES_PER_DEGREE }),
+        radius_mm: 30_000,
+        importance_e9: 500_000_000,
+        media_type: cairn_model::observation::DEFAULT_MEDIA_TYPE.into(),
+        ..Metadata::default()
+    };
+    // Robot 1 claims 30 + 15 bytes. Without its second hole, which no answer lists, it would claim 30 + 20.
+    let day_ms = 86_400_000;
+    for (robot_index, age_ms, size_bytes) in
+        [(1, 1000, 30), (0, 2000, 50), (0, 3000, 5), (2, 4000, 1), (1, 60 * day_ms, 15), (1, 70 * day_ms, 20)]
+    {
+        history.add_payload(create_hole(robot_index, age_ms), size_bytes);
+    }
+    history.add_payload_batch((0..5000).map(|index| create_hole(2, 50 * day_ms + index)), 60);
+    let query = Query { limit: Some(3), max_bytes: Some(101), ..Query::default() };
+    let listed = rank_sealed_history(&history, &area, &query).listed;
+    assert_eq!(listed, AliasSet::from_iter(history.stored[..3].iter().map(|stored| stored.envelope.alias())));
 }
