@@ -64,7 +64,9 @@ impl Extraction {
 
     /// Returns whether no node has run on the directory, as on the one that a new bundle has.
     pub fn is_unused(&self) -> Result<bool> {
-        Ok(IndexFile::without_checksums(&self.directory).is_empty()? && self.records.segments.find_end_address()? == 0)
+        Ok(IndexFile::without_checksums(&self.directory).is_empty()?
+            && self.records.segments.find_end_address()? == 0
+            && Binding::read_file(&self.directory)?.is_none())
     }
 
     /// Returns whether the index is readable and has every synced commit, so that it lists each acknowledged record.
