@@ -3,11 +3,22 @@
 import json
 import tomllib
 from collections.abc import Iterator
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
-from support import CAIRN, ROBOTS, Capture, Endpoint, put_capture, start_cairn, wait_until, write_scenario
+from support import (
+    CAIRN,
+    ROBOTS,
+    Capture,
+    Endpoint,
+    put_capture,
+    reserve_cores,
+    start_cairn,
+    wait_until,
+    write_scenario,
+)
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -15,6 +26,13 @@ def _disable_loopback_proxy() -> Iterator[None]:
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("no_proxy", "127.0.0.1", prepend=",")
         yield
+
+
+@pytest.fixture(scope="session", autouse=True)
+def core_reservation() -> Iterator[ExitStack]:
+    with ExitStack() as stack:
+        stack.enter_context(reserve_cores())
+        yield stack
 
 
 @pytest.fixture(scope="session")

@@ -7,9 +7,9 @@ Both nodes keep their data in $TMPDIR. It needs only the standard library.
 """
 
 import argparse
+import ipaddress
 import json
 import os
-import socket
 import subprocess
 import tempfile
 import time
@@ -23,6 +23,8 @@ from pathlib import Path
 from typing import Any
 
 TIMEOUT_S = 120
+# No other process uses this loopback address.
+NODE_IP = ipaddress.IPv4Address(127 << 24 | 3 << 22 | os.getpid())
 
 
 @dataclass
@@ -67,18 +69,11 @@ def start_node(executable: Path, bundle: Path) -> Iterator[Node]:
             process.terminate()
 
 
-def find_free_port(kind: socket.SocketKind) -> int:
-    with socket.socket(type=kind) as probe:
-        probe.bind(("127.0.0.1", 0))
-        return int(probe.getsockname()[1])
-
-
 def create_fleet(executable: Path, directory: Path, role: str, rate_bps: int) -> None:
     """Enrol `robot` and `receiver`. A `rate_bps` of 0 leaves their link out of the plan."""
     rows = ["node,role,storage_bytes,address,api_listen"]
-    for name, node_role in [("robot", "robot"), ("receiver", role), ("other", "station")]:
-        link_port, api_port = find_free_port(socket.SOCK_DGRAM), find_free_port(socket.SOCK_STREAM)
-        rows.append(f"{name},{node_role},{20 * 10**9},127.0.0.1:{link_port},127.0.0.1:{api_port}")
+    for index, (name, node_role) in enumerate([("robot", "robot"), ("receiver", role), ("other", "station")]):
+        rows.append(f"{name},{node_role},{20 * 10**9},{NODE_IP}:{21011 + index},{NODE_IP}:{21021 + index}")
     (directory / "nodes.csv").write_text("\n".join(rows))
     (directory / "contacts.csv").write_text(
         f"start_s,end_s,node_a,node_b,rate_ab_bps,rate_ba_bps,delay_ms\n0,3600,robot,receiver,{rate_bps},{rate_bps},0.1"

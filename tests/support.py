@@ -1,12 +1,14 @@
 """A small fleet of real processes whose links are always open, and the observations that it archives."""
 
 import csv
+import fcntl
+import itertools
 import json
 import os
 import subprocess
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -17,6 +19,8 @@ from cairn_client import Client
 REPOSITORY = Path(__file__).parent.parent
 CAIRN = str(Path(os.environ.get("CAIRN_EXECUTABLE", REPOSITORY / "target/debug/cairn")).resolve())
 TIMEOUT_S = 90
+CORES_PER_FLEET = 3
+MAX_FLEET_COUNT = max(len(os.sched_getaffinity(0)) // CORES_PER_FLEET, 1)
 START = datetime(2027, 7, 1, tzinfo=UTC)
 MARKUP = "<img src=x onerror=alert(1)>"
 FORMULA_ROBOT = f"=1+1 {MARKUP}"
@@ -126,3 +130,22 @@ def wait_until(is_met: Callable[[], bool]) -> None:
     while not is_met():
         assert time.monotonic() < deadline, f"the condition was not met within {TIMEOUT_S} s"
         time.sleep(0.1)
+
+
+@contextmanager
+def reserve_cores() -> Iterator[None]:
+    """Hold one of the MAX_FLEET_COUNT file locks that all test processes of this checkout share."""
+    directory = REPOSITORY / "target/test-cores"
+    directory.mkdir(parents=True, exist_ok=True)
+    with ExitStack() as stack:
+        locks = [stack.enter_context((directory / str(index)).open("w")) for index in range(MAX_FLEET_COUNT)]
+        # Only the holder of `queue` polls, so a thread that releases a lock cannot take it again ahead of that one.
+        with (directory / "queue").open("w") as queue:
+            fcntl.flock(queue, fcntl.LOCK_EX)
+            for lock in itertools.cycle(locks):
+                try:
+                    fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    break
+                except BlockingIOError:
+                    time.sleep(0.01)
+        yield

@@ -1,6 +1,7 @@
 """A station on a real S3 server, and its packs in unmodified DuckDB, GeoPandas and GDAL."""
 
 import functools
+import ipaddress
 import json
 import os
 import random
@@ -28,22 +29,22 @@ ACCESS_KEY, SECRET_KEY = "test-access-key", "test-secret-key"
 CREDENTIALS = {"AWS_ACCESS_KEY_ID": ACCESS_KEY, "AWS_SECRET_ACCESS_KEY": SECRET_KEY}
 SMALL_STORAGE_BYTES = 10_000_000
 PAYLOAD_BYTES = 400_000
+# No other process uses this loopback address, so the stations' ports stay free while they are stopped.
+LINK_IP = ipaddress.IPv4Address(127 << 24 | 3 << 22 | os.getpid())
 # Makes file permissions apply to root too.
 UNPRIVILEGED = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
 needs_s3 = pytest.mark.skipif(not MINIO, reason="no S3 server: see scripts/install-s3-server")
-
-
-def find_free_port(kind: socket.SocketKind) -> int:
-    with socket.socket(type=kind) as probe:
-        probe.bind(("127.0.0.1", 0))
-        return int(probe.getsockname()[1])
 
 
 class S3Server:
     """MinIO on loopback, with the empty bucket "north"."""
 
     def __init__(self, directory: Path) -> None:
-        self.directory, self.address = directory, f"127.0.0.1:{find_free_port(socket.SOCK_STREAM)}"
+        # This socket never listens. While it is bound, the kernel assigns its port to no other socket.
+        self.port_reservation = socket.socket()
+        self.port_reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self.port_reservation.bind(("127.0.0.1", 0))
+        self.directory, self.address = directory, f"127.0.0.1:{self.port_reservation.getsockname()[1]}"
         (directory / "north").mkdir(parents=True)
         self.start_process()
 
@@ -76,10 +77,9 @@ class Fleet:
     def __init__(self, directory: Path, stack: ExitStack) -> None:
         self.directory, self.stack = directory, stack
         self.processes: dict[str, subprocess.Popen[str]] = {}
-        ports = [find_free_port(socket.SOCK_DGRAM) for _ in range(2)]
         (directory / "nodes.csv").write_text(
             "node,role,storage_bytes,address\nrover,robot,1000000000,\n"
-            f"north,station,{SMALL_STORAGE_BYTES},127.0.0.1:{ports[0]}\nsouth,station,1000000000,127.0.0.1:{ports[1]}\n"
+            f"north,station,{SMALL_STORAGE_BYTES},{LINK_IP}:21001\nsouth,station,1000000000,{LINK_IP}:21002\n"
         )
         (directory / "contacts.csv").write_text(
             "start_s,end_s,node_a,node_b,rate_ab_bps,rate_ba_bps,duplex,delay_ms,loss\n"
@@ -98,7 +98,7 @@ class Fleet:
     def write_config(self, name: str, archive: str | None) -> Path:
         path = self.get_bundle(name) / "node.toml"
         text = path.read_text().split("[archive]")[0]
-        text = text.replace("127.0.0.1:7700", "127.0.0.1:0").replace("0.0.0.0:", "127.0.0.1:")
+        text = text.replace("127.0.0.1:7700", "127.0.0.1:0").replace("0.0.0.0:", f"{LINK_IP}:")
         path.write_text(text + (f"[archive]\n{archive}" if archive else ""))
         return path
 
@@ -137,8 +137,9 @@ def fleet(tmp_path: Path) -> Iterator[Fleet]:
 @pytest.fixture
 def s3(tmp_path: Path) -> Iterator[S3Server]:
     server = S3Server(tmp_path / "s3")
-    yield server
-    server.kill_process()
+    with server.port_reservation:
+        yield server
+        server.kill_process()
 
 
 @functools.cache

@@ -17,11 +17,10 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 import pytest
 
-from support import CAIRN, REPOSITORY
+from support import CAIRN, MAX_FLEET_COUNT, REPOSITORY, reserve_cores
 
 CASE_DIRECTORY = REPOSITORY / "tests/cases"
 CASE_TIMEOUT_S = 900
-CORES_PER_CASE = 3
 OPEN_BUGS = tomllib.loads((CASE_DIRECTORY / "open_bugs.toml").read_text())
 Results = dict[str, Future[tuple[int, str]]]
 
@@ -38,7 +37,7 @@ def run_script(name: str) -> tuple[int, str]:
     }
     # A script's new mount namespace would copy the mounts of the others, and keep them after their `umount`.
     isolation = ["unshare", "--net", "--mount", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
-    with tempfile.TemporaryFile("w+", errors="replace") as log:
+    with reserve_cores(), tempfile.TemporaryFile("w+", errors="replace") as log:
         command = [*isolation, sys.executable, str(CASE_DIRECTORY / f"{name}.py"), CAIRN]
         process = subprocess.Popen(
             command, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
@@ -53,15 +52,17 @@ def run_script(name: str) -> tuple[int, str]:
 
 
 @pytest.fixture(scope="module")
-def results(request: pytest.FixtureRequest) -> Iterator[Results]:
-    """The scripts mostly wait, so the selected ones run side by side."""
+def results(request: pytest.FixtureRequest, core_reservation: contextlib.ExitStack) -> Iterator[Results]:
+    """The scripts mostly wait, so the selected ones run side by side. Each reserves cores, in place of the session."""
     if os.geteuid() != 0:
         pytest.skip("network namespaces and mounts need root")
     items = [item for item in request.session.items if isinstance(item, pytest.Function)]
     names = [str(item.callspec.params["name"]) for item in items if item.function is test_case]
-    executor = ThreadPoolExecutor(max((os.cpu_count() or 1) // CORES_PER_CASE, 1))
+    core_reservation.close()
+    executor = ThreadPoolExecutor(MAX_FLEET_COUNT)
     yield {name: executor.submit(run_script, name) for name in names}
     executor.shutdown(cancel_futures=True)
+    core_reservation.enter_context(reserve_cores())
 
 
 def list_cases() -> list[object]:

@@ -8,8 +8,9 @@ use cairn_testbed::cluster::{Cluster, ClusterOptions, build_demo_scenario};
 use cairn_testbed::scenario::{Observation, Scenario};
 use cairn_testbed::simulator::{SimulationOptions, simulate_scenario};
 
+use crate::cores::reserve_cores;
 use crate::crowd::build_pass_scenario;
-use crate::{EXECUTABLE, reserve_cores};
+use crate::{CORES_PER_FLEET, EXECUTABLE};
 
 /// What an uplink of 2 Mbit/s carries.
 const UPLOAD_BYTES_PER_S: f64 = 250_000.0;
@@ -32,7 +33,7 @@ fn build_scenario(robot_count: u16, pass_s: Range<f64>, beam: Beam) -> Scenario 
 
 /// `tolerance` is the share by which the payload per byte of the beam, and the beam's use, may differ from the simulator's.
 async fn compare_with_simulator(scenario: Scenario, tolerance: f64) {
-    let _cores = reserve_cores().await;
+    reserve_cores(CORES_PER_FLEET);
     let is_multicast = scenario.beams.values().any(|beam| beam.is_multicast);
     let simulated = simulate_scenario(&scenario, &SimulationOptions::default()).unwrap().report;
     let options = ClusterOptions { is_traced: true, ..ClusterOptions::new(EXECUTABLE) };

@@ -6,7 +6,8 @@ use cairn_model::fleet::{NodeId, Role};
 use cairn_testbed::cluster::{Cluster, ClusterOptions, build_demo_scenario};
 use cairn_testbed::scenario::{ContactRow, Fault, FaultKind, NodeRow, Notice, Observation, Scenario, Visit};
 
-use crate::{EXECUTABLE, reserve_cores};
+use crate::cores::reserve_cores;
+use crate::{CORES_PER_FLEET, EXECUTABLE};
 
 const ROBOT_COUNT: u16 = 100;
 const PASS_START_S: f64 = 10.0;
@@ -62,7 +63,7 @@ fn build_scenario() -> Scenario {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn payloads_flow_both_ways_within_20_seconds_of_a_crowded_pass() {
-    let _cores = reserve_cores().await;
+    reserve_cores(CORES_PER_FLEET);
     let cluster = Cluster::start(build_scenario(), ClusterOptions::new(EXECUTABLE)).await.unwrap();
     let outcome = cluster.run_scenario().await.unwrap();
     assert!(outcome.report.is_valid(), "{outcome}");

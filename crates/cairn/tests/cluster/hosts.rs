@@ -12,7 +12,8 @@ use cairn_testbed::run::{PutStatus, Run, Time};
 use cairn_testbed::scenario::{Fault, FaultKind, Scenario};
 use tokio::process::Command;
 
-use crate::{EXECUTABLE, reserve_cores};
+use crate::cores::reserve_cores;
+use crate::{CORES_PER_FLEET, EXECUTABLE};
 
 const SPEED: f64 = 20.0;
 const HOST_COUNT: usize = 3;
@@ -44,7 +45,7 @@ fn advance_event_times(path: &Path) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn shares_survive_a_crash_and_a_lost_disk_and_merge_into_one_run() {
-    let _cores = reserve_cores().await;
+    reserve_cores(CORES_PER_FLEET);
     let temporary = tempfile::tempdir().unwrap();
     let (directory, mut scenario) = (temporary.path(), build_demo_scenario());
     scenario.write(&directory.join("other")).unwrap();

@@ -12,7 +12,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
-use crate::{EXECUTABLE, reserve_cores};
+use crate::cores::reserve_cores;
+use crate::{CORES_PER_FLEET, EXECUTABLE};
 
 type Endpoints = BTreeMap<String, Endpoint>;
 
@@ -87,7 +88,7 @@ fn count_live_processes(endpoints: &Endpoints) -> usize {
 
 #[tokio::test]
 async fn sigkill_leaves_no_process_and_the_next_run_removes_the_data() {
-    let _cores = reserve_cores().await;
+    reserve_cores(CORES_PER_FLEET);
     let workspace = Workspace::new(&build_demo_scenario());
     let (mut launcher, endpoints) = workspace.start_launcher(SCALED_RUN).await;
     assert_eq!(count_live_processes(&endpoints), 12);
@@ -104,7 +105,7 @@ async fn sigkill_leaves_no_process_and_the_next_run_removes_the_data() {
 
 #[tokio::test]
 async fn a_node_that_exits_by_itself_fails_the_run() {
-    let _cores = reserve_cores().await;
+    reserve_cores(CORES_PER_FLEET);
     let workspace = Workspace::new(&build_demo_scenario());
     let (mut launcher, endpoints) = workspace.start_launcher(SCALED_RUN).await;
     send_signal(endpoints["station-1"].pid, Signal::KILL);
@@ -114,7 +115,7 @@ async fn a_node_that_exits_by_itself_fails_the_run() {
 
 #[tokio::test]
 async fn up_stops_on_sigterm_and_reuses_its_directory() {
-    let _cores = reserve_cores().await;
+    reserve_cores(CORES_PER_FLEET);
     let mut scenario = build_demo_scenario();
     let workspace = Workspace::new(&scenario);
     let (mut launcher, endpoints) = workspace.start_launcher(UP).await;

@@ -12,7 +12,8 @@ use cairn_testbed::generate::{GenerateOptions, generate_scenario};
 use cairn_testbed::scenario::{Observation, Scenario};
 use rand::prelude::*;
 
-use crate::{EXECUTABLE, reserve_cores};
+use crate::cores::reserve_cores;
+use crate::{CORES_PER_FLEET, EXECUTABLE};
 
 const OBSERVATION_COUNT: usize = 50_000;
 
@@ -33,7 +34,7 @@ fn summarize_coverage(answer: &Answer) -> Vec<(usize, usize, f64, usize, u64)> {
 
 #[tokio::test]
 async fn a_limited_answer_begins_like_the_whole_one_at_every_stage_of_the_runs() {
-    let _permit = reserve_cores().await;
+    reserve_cores(CORES_PER_FLEET);
     let options = GenerateOptions { robots: 20, satellites: Some(1), stations: 1, hours: 1.0, ..Default::default() };
     let mut scenario = Scenario { contacts: Vec::new(), ..generate_scenario(&options).unwrap() };
     let (area, mut rng) = (scenario.areas[0].clone(), StdRng::seed_from_u64(1));

@@ -9,7 +9,8 @@ use cairn_testbed::run::PutStatus;
 use cairn_testbed::scenario::{Fault, FaultKind};
 use cairn_testbed::simulator::{SimulationOptions, simulate_scenario};
 
-use crate::{EXECUTABLE, reserve_cores};
+use crate::cores::reserve_cores;
+use crate::{CORES_PER_FLEET, EXECUTABLE};
 
 /// At this speed, the 20 seconds to the first payload are 0.8 real seconds.
 fn build_options() -> ClusterOptions {
@@ -18,7 +19,7 @@ fn build_options() -> ClusterOptions {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn simulator_and_cluster_agree() {
-    let _cores = reserve_cores().await;
+    reserve_cores(CORES_PER_FLEET);
     let scenario = build_demo_scenario();
     let simulated = simulate_scenario(&scenario, &SimulationOptions::default()).unwrap().report;
     let outcome = Cluster::start(scenario, build_options()).await.unwrap().run_scenario().await.unwrap();
@@ -39,7 +40,7 @@ async fn simulator_and_cluster_agree() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_fault_takes_effect_and_every_promise_holds() {
-    let _cores = reserve_cores().await;
+    reserve_cores(CORES_PER_FLEET);
     let mut scenario = build_demo_scenario();
     let find_node = |name| scenario.iter_nodes().find(|node| scenario.get_name(*node) == name).unwrap();
     let faults = [

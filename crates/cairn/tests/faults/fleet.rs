@@ -18,6 +18,8 @@ use cairn_operator::nodes::ROLES;
 use cairn_testbed::cluster::{Cluster, ClusterNode, ClusterOptions, generate_payload};
 use cairn_testbed::scenario::{ContactRow, NodeRow, Scenario, Settings};
 
+use crate::cores::reserve_cores;
+
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_cairn");
 /// 2027-07-01T00:00:00Z.
 pub const START_AT: i64 = 1_814_400_000_000;
@@ -28,6 +30,7 @@ pub const PAYLOAD_BYTES: u32 = 20_000;
 pub const FILLER_BYTES: u32 = 50_000;
 /// What a robot's link carries in one pass.
 pub const PASS_BYTES: u32 = 1_500_000;
+pub const CORES_PER_FLEET: usize = 3;
 const CYCLE_COUNT: u32 = 300;
 const SPEED: f64 = 100.0;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(90);
@@ -155,7 +158,8 @@ impl Fleet {
         fleet
     }
 
-    async fn start_with_options(scenario: Scenario, options: ClusterOptions) -> Self {
+    pub async fn start_with_options(scenario: Scenario, options: ClusterOptions) -> Self {
+        reserve_cores(CORES_PER_FLEET);
         Self(Cluster::start(scenario, ClusterOptions { speed: SPEED, ..options }).await.unwrap())
     }
 

@@ -4,7 +4,8 @@ use std::time::{Duration, Instant};
 
 use cairn_node::event_log::NodeEvent;
 
-use crate::fleet::{CYCLE_S, Capture, Fleet, PASS_BYTES, START_AT, build_scenario, wait_until};
+use crate::cores::reserve_cores;
+use crate::fleet::{CORES_PER_FLEET, CYCLE_S, Capture, Fleet, PASS_BYTES, START_AT, build_scenario, wait_until};
 
 /// Checks that the first robot's new observations are saved, released, and delivered to the second robot.
 async fn check_main_job(fleet: &Fleet) {
@@ -57,6 +58,7 @@ async fn check_clock_offset(offset_s: f64) {
         node.wait_for_status("has the wrong time", |status| (get_error_s(status.time) - offset_s).abs() < 100.0).await;
         check_main_job(&fleet).await;
     };
+    reserve_cores(3 * CORES_PER_FLEET);
     tokio::join!(check_node("robot-0"), check_node("satellite-0"), check_node("station-0"));
 }
 

@@ -12,7 +12,7 @@ use cairn_model::envelope::Envelope;
 use cairn_model::observation::{DEFAULT_MEDIA_TYPE, Header, Metadata};
 use cairn_node::fleet::Bundle;
 use cairn_store::BuiltPack;
-use cairn_testbed::cluster::{Cluster, ClusterOptions};
+use cairn_testbed::cluster::ClusterOptions;
 
 use crate::claims::{assert_no_claim, build_separated_robots, wait_for_new_claim};
 use crate::disks::damage_index;
@@ -121,8 +121,8 @@ async fn start_tiered_fleet(archive_directory: &Path) -> Fleet {
     let configure_node = Arc::new(move |config: &mut cairn_node::config::Config| {
         config.archive = serde_json::from_value(settings.clone()).ok().filter(|_| config.name == "station-0");
     });
-    let options = ClusterOptions { speed: 100.0, configure_node, ..ClusterOptions::new(EXECUTABLE) };
-    Fleet(Cluster::start(build_scenario(1, 1, 2), options).await.unwrap())
+    let options = ClusterOptions { configure_node, ..ClusterOptions::new(EXECUTABLE) };
+    Fleet::start_with_options(build_scenario(1, 1, 2), options).await
 }
 
 #[tokio::test]

@@ -7,6 +7,8 @@ mod beams;
 mod billed_links;
 mod choice;
 mod copied_keys;
+#[path = "../common/cores.rs"]
+mod cores;
 mod exports;
 mod files;
 mod footprints;

@@ -10,6 +10,9 @@ use cairn_node::emulation::{ClockSetting, get_real_time_us};
 use jiff::Timestamp;
 use serde_json::Value;
 
+use crate::cores::reserve_cores;
+
+const CORES_PER_WORKSPACE: usize = 2;
 const TIMEOUT: Duration = Duration::from_secs(60);
 pub const CONTACT_HEADER: &str = "start_s,end_s,node_a,node_b,rate_ab_bps,rate_ba_bps,duplex,delay_ms,loss\n";
 
@@ -27,6 +30,7 @@ impl Drop for NodeProcess {
 
 impl Workspace {
     pub fn new() -> Self {
+        reserve_cores(CORES_PER_WORKSPACE);
         Self(tempfile::tempdir().unwrap())
     }
 

@@ -34,6 +34,7 @@ impl SmallDisk {
         let mut disk = Self { holder: command.stderr(Stdio::null()).spawn().unwrap(), bundle };
         let is_mounted = disk.holder.stdout.take().unwrap().read_exact(&mut [0]).is_ok();
         if !is_mounted {
+            assert!(std::env::var_os("CI").is_none(), "CI must allow `{script}`");
             eprintln!("Skipped: this user or system cannot create and mount the image.");
         }
         is_mounted.then_some(disk)
@@ -248,10 +249,11 @@ async fn a_full_robot_of_the_first_release_rebuilds_its_index_in_the_room_of_a_m
 }
 
 #[tokio::test]
+#[ignore = "needs root"]
 #[should_panic(expected = "the full robot of the first release did not start")]
 async fn a_full_robot_of_the_first_release_starts_without_room_for_a_salvage() {
     let is_mounted = check_start_with_backlog(2000, 400_000, &["node", "--exit-on-stdin-close"]).await;
-    assert!(is_mounted, "skipped, but with a mount the full robot of the first release did not start");
+    assert!(is_mounted, "cannot mount a tmpfs");
 }
 
 /// Returns a disk without reserved space that has `free_bytes` left, and the file that fills it.
@@ -299,17 +301,19 @@ async fn check_start_with_backlog(put_count: u32, free_bytes: u64, arguments: &[
 
 /// A program that keeps writing takes the reserved space as soon as a commit releases it.
 #[test]
+#[ignore = "needs root"]
 #[should_panic(expected = "the station did not start without its reserved space")]
 fn a_station_starts_on_a_full_disk_after_another_program_has_taken_its_reserved_space() {
     let directory = tempfile::tempdir().unwrap();
     let bundle = copy_released_bundle("north", directory.path());
     assert!(run_on_bundle("repair", &bundle, &[]).0);
-    let disk = SmallDisk::mount_bundle(bundle)
-        .expect("skipped, but with a mount the station did not start without its reserved space");
+    let disk = SmallDisk::mount_bundle(bundle).expect("cannot mount an ext4 image");
     File::create(Path::new(&disk.get_filler_path()).with_file_name("ballast")).unwrap();
     disk.fill_disk();
     let mut command = disk.build_command();
     let output =
         command.args(["node", "--exit-on-stdin-close"]).arg(&disk.bundle).stdin(Stdio::null()).output().unwrap();
+    let is_disk_full = String::from_utf8_lossy(&output.stderr).contains("is full; free some space on it");
+    assert!(output.status.success() || is_disk_full, "{output:?}");
     assert!(output.status.success(), "the station did not start without its reserved space");
 }
