@@ -66,25 +66,6 @@ groups:
         expr: >
           time() - min(cairn_fleet_release_age_seconds + on (instance) group_left cairn:clock_lag_seconds)
 
-      # Robots of 0.4.0 and earlier report no releases. Once none has a backlog, these two records are empty.
-      - record: cairn:backlog_without_counter
-        expr: >
-          max_over_time(cairn_fleet_backlog_observations{role="robot"}[2h]) > 0
-          unless on (node) cairn_fleet_released_total
-
-      # Progress is then a backlog that has fallen between two recent reports, other than by a wipe of the robot, or a
-      # rise of the highest count among the stations that hear another. A station's own report is one of the two.
-      - record: cairn:progress_without_counter
-        expr: >
-          count(resets(cairn_fleet_backlog_observations{role="robot"}[2h]) > 0
-          and max_over_time(cairn:report_age_seconds[2h]) < 2 * 3600
-          and cairn_fleet_observations >= cairn:backlog_without_counter)
-          or max(cairn_saved_observations and on (instance)
-          count by (instance) (cairn:report_age_seconds{role="station"} < 2 * 3600) >= 2)
-          > max(cairn_saved_observations offset 2h and on (instance)
-          count by (instance) (cairn:report_age_seconds{role="station"} < 2 * 3600) >= 2)
-          and on () cairn:backlog_without_counter
-
       # Robots release nothing while stations save again what a wipe or revocation has left at one of them, and report
       # late. So a rise of the highest count is progress too, after a fall from its minimum. Any other count also rises
       # when a station refills its disk.
@@ -95,7 +76,6 @@ groups:
           unless (max(cairn_saved_observations) < max(cairn_saved_observations offset 2h and cairn_saved_observations))
           > min_over_time(max(cairn_saved_observations)[2h:])
           unless max_over_time(cairn:release_timestamp_seconds[2h]) > time() - 2 * 3600
-          unless cairn:progress_without_counter
         for: 5m
         labels: { severity: critical }
         annotations:

@@ -162,7 +162,9 @@ tests:
       - { series: 'cairn_fleet_report_age_seconds{instance="north",node="south",role="station"}', values: 60x30 360+300x41 }
       - { series: 'cairn_fleet_report_age_seconds{instance="south",node="south",role="station"}', values: 0x72 }
       - { series: 'cairn_fleet_report_age_seconds{instance="south",node="west",role="station"}', values: 60x72 }
+      - { series: 'cairn_time_seconds{instance="south"}', values: 0+300x72 }
       - { series: 'cairn_fleet_backlog_observations{instance="south",node="rover",role="robot"}', values: 5x72 }
+      - { series: 'cairn_fleet_release_age_seconds{instance="south",node="rover",role="robot"}', values: 1800x72 }
     promql_expr_test:
       - { expr: 'count_over_time(ALERTS{alertstate="firing"}[6h])', eval_time: 6h, exp_samples: [] }
 
@@ -337,33 +339,6 @@ tests:
         eval_time: 130m
         exp_samples:
           - { labels: '{alertname="CairnClockWrong"}', value: 1 }
-          - { labels: '{alertname="CairnNothingSaved"}', value: 1 }
-
-  - name: a falling backlog is progress on a robot without the counter
-    interval: 5m
-    input_series:
-      - { series: 'cairn_time_seconds{instance="south"}', values: 0+300x72 }
-      - { series: 'cairn_saved_observations{instance="north"}', values: 1000x72 }
-      - { series: 'cairn_saved_observations{instance="south"}', values: 0+10x72 }
-      - { series: 'cairn_fleet_report_age_seconds{instance="south",node="rover",role="robot"}', values: 1800x72 }
-      - { series: 'cairn_fleet_observations{instance="south",node="rover",role="robot"}', values: 100x72 }
-      - { series: 'cairn_fleet_backlog_observations{instance="south",node="rover",role="robot"}', values: 9x11 5x11 9x5 4x11 8x5 6x24 }
-    promql_expr_test:
-      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[6h])', eval_time: 6h, exp_samples: [] }
-
-  - name: a wipe of a robot without the counter is no progress
-    interval: 5m
-    input_series:
-      - { series: 'cairn_time_seconds{instance="south"}', values: 0+300x72 }
-      - { series: 'cairn_saved_observations{instance="north"}', values: 1000x72 }
-      - { series: 'cairn_saved_observations{instance="south"}', values: 0+10x72 }
-      - { series: 'cairn_fleet_report_age_seconds{instance="south",node="rover",role="robot"}', values: 1800x72 }
-      - { series: 'cairn_fleet_observations{instance="south",node="rover",role="robot"}', values: 100x20 2x51 }
-      - { series: 'cairn_fleet_backlog_observations{instance="south",node="rover",role="robot"}', values: 9x20 2x51 }
-    promql_expr_test:
-      - expr: count by (alertname) (ALERTS{alertstate="firing"})
-        eval_time: 150m
-        exp_samples:
           - { labels: '{alertname="CairnNothingSaved"}', value: 1 }
 
   - name: the first captures after an idle period have 2 hours to be saved

@@ -93,10 +93,7 @@ def test_the_rules_pass_their_unit_tests() -> None:
 
 
 @pytest.mark.parametrize("leading_count", [0, 1000])
-@pytest.mark.parametrize("has_counter", [True, False])
-def test_saving_in_one_part_of_a_split_fleet_raises_no_alert(
-    leading_count: int, has_counter: bool, tmp_path: Path
-) -> None:
+def test_saving_in_one_part_of_a_split_fleet_raises_no_alert(leading_count: int, tmp_path: Path) -> None:
     """Without the robot's reports, these series would equal those of a refill, which must raise the alert."""
     rover = '{instance="south",node="rover",role="robot"}'
     values = {
@@ -106,13 +103,10 @@ def test_saving_in_one_part_of_a_split_fleet_raises_no_alert(
         'cairn_unsaved_observations{instance="south"}': "5x48",
         f"cairn_fleet_report_age_seconds{rover}": "1800x48",
         f"cairn_fleet_observations{rover}": "100+10x48",
-        f"cairn_fleet_backlog_observations{rover}": "5x48" if has_counter else "9x5 5x5 " * 4 + "9",
+        f"cairn_fleet_backlog_observations{rover}": "5x48",
+        f"cairn_fleet_released_total{rover}": "0+10x48",
+        f"cairn_fleet_release_age_seconds{rover}": "1800x48",
     }
-    if has_counter:
-        values |= {
-            f"cairn_fleet_released_total{rover}": "0+10x48",
-            f"cairn_fleet_release_age_seconds{rover}": "1800x48",
-        }
     for instance, node in [("north", "north"), ("north", "east"), ("south", "south"), ("south", "west")]:
         values[f'cairn_fleet_report_age_seconds{{instance="{instance}",node="{node}",role="station"}}'] = "0x48"
     check_alerts([{"series": series, "values": row} for series, row in values.items()], 3 * HOUR_S, [], tmp_path)
@@ -129,12 +123,6 @@ def check_rover_alerts(values: dict[str, str], expected: list[str], directory: P
     for instance, node in [("north", "north"), ("north", "east"), ("south", "south"), ("south", "west")]:
         rows[f'cairn_fleet_report_age_seconds{{instance="{instance}",node="{node}",role="station"}}'] = "0x48"
     check_alerts([{"series": series, "values": row} for series, row in rows.items()], 3 * HOUR_S, expected, directory)
-
-
-@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="robots of 0.4.0 report no releases")
-def test_saving_by_old_robots_with_steady_backlogs_in_a_split_fleet_raises_no_alert(tmp_path: Path) -> None:
-    values = {"report_age_seconds": "1800x48", "observations": "100+10x48", "backlog_observations": "5x48"}
-    check_rover_alerts(values, [], tmp_path)
 
 
 def test_a_dead_robot_with_a_fast_clock_defers_no_alert(tmp_path: Path) -> None:
