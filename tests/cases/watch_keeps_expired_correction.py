@@ -44,6 +44,11 @@ with Fleet(get_base_port(19560), quotas, contacts, cycle_s=600) as fleet:
         geometry = build_polygon(-140.05, 68.0, -139.95, 68.03)
         return len(list_ids(fleet.query_area("satellite-0", area=None, geometry=geometry)))
 
+    def list_northern_ids():
+        return list_ids(
+            fleet.query_area("satellite-0", area=None, geometry=build_polygon(-150.05, 68.19, -149.95, 68.21))
+        )
+
     list_distant = lambda: list_ids(
         fleet.query_area("satellite-0", area=None, geometry=build_polygon(-135.05, 68.0, -134.95, 68.03))
     )
@@ -60,8 +65,10 @@ with Fleet(get_base_port(19560), quotas, contacts, cycle_s=600) as fleet:
     )
     fleet.skip_time(2 * DAY_S)
     fleet.stop_node("robot-0"), fleet.start_node("robot-0")  # A new stream, and so another block of headers.
-    fleet.put_observation("robot-0", lat=68.2)
+    newest_id = fleet.put_observation("robot-0", lat=68.2)
     fleet.sleep_for(60)
+    # A table deletes expired headers every 12 hours, and counts their ages only up to its newest header.
+    require_setup(fleet.wait_until(lambda: newest_id in list_northern_ids(), 300), "the newest header on satellite-0")
     fleet.skip_time(DAY_S / 2)
     require_setup(fleet.wait_until(lambda: not list_distant(), 300), "an expired correction")
     answer = fleet.query_area("satellite-0")
