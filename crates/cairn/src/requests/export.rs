@@ -1,5 +1,6 @@
 //! `cairn export`.
 
+use std::collections::HashSet;
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -88,7 +89,8 @@ pub struct Row {
 #[derive(Default)]
 struct Summary {
     row_count: usize,
-    missing_payload_count: usize,
+    /// The rows without a payload.
+    missing_payload_ids: HashSet<String>,
     resume_cursor: String,
     /// Whether any page was partial.
     is_partial: bool,
@@ -119,7 +121,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
             }
         }
     };
-    let Summary { row_count, missing_payload_count, resume_cursor, is_partial, missing_count } = summary;
+    let Summary { row_count, missing_payload_ids, resume_cursor, is_partial, missing_count } = summary;
     if is_partial {
         eprintln!(
             "warning: the export is partial: the node is catching up or cannot read a header, and lacks at least \
@@ -129,6 +131,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         eprintln!("{missing_count} observations at other stations have not yet reached this one.");
     }
     eprintln!("Exported {row_count} observations. To export later arrivals, pass --cursor {resume_cursor}");
+    let missing_payload_count = missing_payload_ids.len();
     ensure!(
         missing_payload_count == 0,
         "the node no longer holds or cannot read {missing_payload_count} of the payloads, whose rows have no payload_path"
@@ -169,25 +172,38 @@ async fn export_observations(
 ) -> Result<Summary> {
     let parameters = build_parameters(client, arguments).await?;
     let bar = create_progress_bar(client, &parameters).await?;
-    let request_page = |cursor| {
-        let (client, parameters) =
-            (client.clone(), ListParameters { cursor, limit: Some(PAGE_SIZE), ..parameters.clone() });
-        tokio::spawn(async move { client.list_observations(&parameters).await })
+    let request_page = |cursor: Option<String>, partial| {
+        let (client, parameters) = (
+            client.clone(),
+            ListParameters { cursor: cursor.clone(), limit: Some(PAGE_SIZE), partial, ..parameters.clone() },
+        );
+        (cursor, tokio::spawn(async move { client.list_observations(&parameters).await }))
     };
-    let (mut summary, mut request) = (Summary::default(), Some(request_page(parameters.cursor.clone())));
+    let (mut summary, mut partial) = (Summary::default(), parameters.partial);
+    let mut request = Some(request_page(parameters.cursor.clone(), partial));
     let mut buffer = Vec::from(if format == Format::Csv { CSV_HEADER } else { "" });
     #[cfg(feature = "archive")]
     let mut parquet = super::export_parquet::ParquetEncoder::new()?;
-    while let Some(response) = request {
-        let page = response.await??;
-        request = page.next_cursor.clone().map(|cursor| request_page(Some(cursor)));
+    while let Some((cursor, response)) = request {
+        let mut page = match response.await? {
+            // The download of a corrupt payload makes a station catch up. The status is 1 by then, so the export goes on.
+            Err(error) if error.get_status() == Some(503) && !summary.missing_payload_ids.is_empty() => {
+                partial = Some(true);
+                request_page(cursor, partial).1.await??
+            }
+            result => result?,
+        };
+        // A repaired payload arrives again.
+        page.features.retain(|feature| !summary.missing_payload_ids.contains(&feature.id));
+        request = page.next_cursor.clone().map(|cursor| request_page(Some(cursor), partial));
         summary.resume_cursor.clone_from(&page.resume_cursor);
         summary.is_partial |= page.partial;
         summary.missing_count = page.missing_count;
         let rows = build_rows(client, page, arguments.payload_directory.as_deref(), &bar).await?;
         summary.row_count += rows.len();
         if arguments.payload_directory.is_some() {
-            summary.missing_payload_count += rows.iter().filter(|row| row.properties.payload_path.is_none()).count();
+            let missing = rows.iter().filter(|row| row.properties.payload_path.is_none());
+            summary.missing_payload_ids.extend(missing.map(|row| row.id.clone()));
         }
         match format {
             Format::Csv => encode_csv(&rows, &mut buffer)?,
@@ -285,8 +301,7 @@ async fn download_payload(client: &Client, header: &Header, directory: &Path) ->
         return Ok(Some(relative_path));
     }
     let payload = match client.get_payload(header).await {
-        Err(error) if error.get_status() == Some(404) => return Ok(None),
-        Err(error) if error.get_status() == Some(500) => {
+        Err(error) if matches!(error.get_status(), Some(404 | 500)) => {
             eprintln!("warning: cannot download payload {id}: {error}");
             return Ok(None);
         }

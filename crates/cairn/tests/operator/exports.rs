@@ -1,5 +1,11 @@
-//! What an export selects, and how it marks the observations of a revoked robot.
+//! What an export selects and marks, and a corrupt payload among its rows.
 
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use cairn_client::{Client, PutParameters};
+use cairn_node::config::{Config, Scope};
+use futures_util::StreamExt;
 use jiff::Timestamp;
 
 use crate::restarts::start_fleet;
@@ -29,4 +35,33 @@ fn export_includes_the_day_of_its_last_date_and_marks_unconfirmed_observations()
     for time in ["25-07-31", "14:30:00"] {
         workspace.assert_refused(&format!("export --until {time} --config north"), "expected a time");
     }
+}
+
+#[test]
+fn export_finishes_although_its_download_of_a_corrupt_payload_makes_the_station_catch_up() {
+    const ROW_COUNT: usize = 2100;
+    let workspace = Workspace::new();
+    let [_north, south, rover] = start_fleet(&workspace);
+    let captured_at: Timestamp = "2025-07-31T01:02:03Z".parse().unwrap();
+    let corrupt_id = workspace.put_observation("rover", captured_at);
+    workspace.wait_until_saved("north", &corrupt_id);
+    let config = Config::load(&workspace.0.path().join("rover/node.toml")).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let token = config.api.find_token(Scope::Write).unwrap();
+        let client = Client::new(&format!("http://{}", config.api.listen), token).unwrap();
+        let parameters = PutParameters::new("terrain_scan", 60.0, 20.0, captured_at);
+        let puts = futures_util::stream::iter(1..ROW_COUNT)
+            .map(|index| client.put_observation(&parameters, "text/plain", index.to_string()));
+        puts.buffer_unordered(32).for_each(async |result| drop(result.unwrap())).await;
+    });
+    workspace.wait_until("rover", "status", |status| status["backlog"]["count"] == 0);
+    workspace.wait_until("north", "status", |status| status["catching_up"] == false);
+    drop((south, rover));
+    let path = workspace.0.path().join("north/data/segments/00000000");
+    let pattern = captured_at.to_string().repeat(10);
+    let offset = fs::read(&path).unwrap().windows(pattern.len()).position(|bytes| bytes == pattern.as_bytes()).unwrap();
+    fs::File::options().write(true).open(path).unwrap().write_all_at(b"x", offset as u64).unwrap();
+
+    workspace.assert_refused("export -o all.csv --payloads payloads --config north", &corrupt_id);
+    assert_eq!(workspace.read_file("all.csv").lines().count(), 1 + ROW_COUNT);
 }
