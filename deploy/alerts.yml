@@ -103,14 +103,26 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} cannot hear {{ $value }} of the stations. With one more, or already, robots' checks fail. Repair or revoke those that its status names."
+          summary: >-
+            {{ $labels.instance }} cannot hear
+            {{ range printf `cairn_station_unheard{instance=%q}` $labels.instance | query }}{{ .Labels.station }} {{ end }}- with one more
+            unheard station, or already, robots' checks fail. Reconnect or revoke each silent station.
 
       - alert: CairnClaimsStopped
-        expr: last_over_time(cairn_time_seconds[10m]) - last_over_time(cairn_claim_timestamp_seconds[10m]) > 600
+        # Without terrestrial links, claims are cycles old although every state arrives as planned.
+        expr: >
+          last_over_time(cairn_time_seconds[10m]) - last_over_time(cairn_claim_timestamp_seconds[10m]) > 600
+          and (
+            last_over_time(cairn_claim_timestamp_seconds[10m]) == 0
+            or last_over_time(cairn_unheard_stations[10m]) > last_over_time(cairn_max_unheard_stations[10m])
+          )
         for: 10m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} gives no current claims, so robots' checks fail. Repair or revoke the unheard stations, or raise max_unheard_stations."
+          summary: >-
+            {{ $labels.instance }} gives no current claims, so robots' checks fail. It cannot hear
+            {{ range printf `cairn_station_unheard{instance=%q}` $labels.instance | query }}{{ .Labels.station }} {{ end }}- reconnect
+            or revoke each silent station, or raise max_unheard_stations.
 
       - alert: CairnRolloutStalled
         expr: >

@@ -248,6 +248,26 @@ tests:
           - { labels: '{alertname="CairnClaimsStopped"}', value: 1 }
       - { expr: ALERTS, eval_time: 190m, exp_samples: [] }
 
+  - name: old claims raise no alert while states arrive as planned, and the alerts name the unheard stations
+    interval: 5m
+    input_series:
+      - { series: 'cairn_time_seconds{instance="north"}', values: 0+300x48 }
+      - { series: 'cairn_unheard_stations{instance="north"}', values: 0x23 2x24 }
+      - { series: 'cairn_station_unheard{instance="north",station="east"}', values: _x24 1x24 }
+      - { series: 'cairn_max_unheard_stations{instance="north"}', values: 1x48 }
+      - { series: 'cairn_claim_timestamp_seconds{instance="north"}', values: 1x48 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 110m, exp_samples: [] }
+    alert_rule_test:
+      - alertname: CairnClaimsStopped
+        eval_time: 150m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: north }
+            exp_annotations:
+              summary: >-
+                north gives no current claims, so robots' checks fail. It cannot hear east - reconnect
+                or revoke each silent station, or raise max_unheard_stations.
+
   - name: damage raises an alert for a day also if it removes no payload, or a restart follows it
     interval: 5m
     input_series:

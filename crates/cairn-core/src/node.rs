@@ -71,6 +71,9 @@ impl Node {
             retired_item_count: restored.retired_item_count,
             changed_retired_streams: std::mem::take(&mut restored.changed_retired_streams),
             has_new_header_table: restored.headers.state.is_empty(),
+            is_rebuilding: restored.is_rebuilding,
+            has_damage: restored.has_damage,
+            may_be_backup: entries.iter().any(|(key, _)| *key == EntryKey::Restored.to_bytes()),
         };
         let losses = std::mem::take(&mut restored.lost);
         let mut services = Services::new(Context::new(config, now), restored);

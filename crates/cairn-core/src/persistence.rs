@@ -9,6 +9,7 @@ use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::fleet::NodeId;
 use cairn_model::record::{RecordKey, RecordKind};
 use cairn_model::station_losses::STATION_LOSSES_KEY;
+use cairn_model::storage::RESTORED_KEY;
 use rustc_hash::FxHashSet;
 
 use crate::driver::RequestId;
@@ -56,6 +57,8 @@ pub enum EntryKey {
     HealthArrival(NodeId),
     /// A robot's recent entries and passes.
     FieldLog,
+    /// See [`RESTORED_KEY`].
+    Restored,
 }
 
 impl EntryKey {
@@ -85,6 +88,7 @@ impl EntryKey {
             Self::Conflicts => b"C".to_vec(),
             Self::RelayOffers => b"O".to_vec(),
             Self::FieldLog => b"F".to_vec(),
+            Self::Restored => RESTORED_KEY.to_vec(),
             Self::HealthArrival(node) => [&b"h"[..], &node.0.to_be_bytes()].concat(),
         }
         .into()
@@ -117,6 +121,7 @@ impl EntryKey {
             b'h' => Self::HealthArrival(NodeId(bytes.try_get_u16().ok()?)),
             b'O' => Self::RelayOffers,
             b'F' => Self::FieldLog,
+            b'R' => Self::Restored,
             _ => return None,
         })
     }

@@ -45,8 +45,11 @@ pub struct Status {
     pub is_catching_up: bool,
     /// The stations with which a station has yet to compare state, or from which it awaits payloads without a link.
     pub awaited_stations: Vec<NodeId>,
-    /// The stations of which a station has no current state. It names itself until it has replaced the headers of a loss.
+    /// The stations of which a station has no current state, and those whose loss or revocation is not yet covered.
     pub unheard_stations: Vec<NodeId>,
+    /// A station signs no receipt, because too few of the others know of its enrolment.
+    pub awaits_admission: bool,
+    pub started_at: Timestamp,
     /// The latest `complete_through` that a station can give.
     pub complete_through: Option<Timestamp>,
     /// The observations that a station knows to exist, and lacks.

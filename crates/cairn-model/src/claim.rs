@@ -76,6 +76,9 @@ pub struct DiskHistory {
     /// The station has been catching up since `loss_id` last changed.
     #[prost(bool, tag = "5")]
     pub is_recovering: bool,
+    /// One of [`crate::fleet::Fleet::later_stations`] may sign receipts, as this disk or an earlier one has found.
+    #[prost(bool, tag = "6")]
+    pub is_admitted: bool,
     /// The station's entry in [`crate::fleet::Retractions::readmission_numbers`] when it signed, or 0. `None` from a release
     /// up to 0.3.0.
     #[prost(uint64, optional, tag = "15")]
@@ -108,9 +111,22 @@ impl Incarnations {
     /// Returns whether the station is catching up after a wipe, a rollback or an unnamed loss, and not merely new.
     /// A wiped station has revoked nothing: its record differs from a new station's only by naming the earlier disk.
     pub fn is_recovering_from_loss(&self) -> bool {
-        self.history.as_ref().is_some_and(|history| {
-            history.is_recovering && !(self.revoked.is_empty() && history.ancestry.is_first_start(history.loss_id))
-        })
+        self.is_recovering() && !self.is_first_disk()
+    }
+
+    /// See [`DiskHistory::is_recovering`].
+    pub fn is_recovering(&self) -> bool {
+        self.history.as_ref().is_some_and(|history| history.is_recovering)
+    }
+
+    /// Returns whether the station knows of no earlier disk of its own, and of no loss.
+    pub fn is_first_disk(&self) -> bool {
+        self.revoked.is_empty() && self.history.as_ref().is_some_and(|it| it.ancestry.is_first_start(it.loss_id))
+    }
+
+    /// See [`DiskHistory::is_admitted`]. A station that has signed under release 0.5.0 is admitted too.
+    pub fn is_admitted(&self) -> bool {
+        self.history.as_ref().is_some_and(|history| history.is_admitted || !history.earlier.is_empty())
     }
 
     /// Keeps void what `previous`, an older record of the same station, had revoked. A rolled-back disk may not know.

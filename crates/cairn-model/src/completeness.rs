@@ -61,7 +61,7 @@ pub struct ClaimBasis {
     /// The stations whose states the claim may lack.
     #[prost(uint32, repeated, tag = "1")]
     pub unheard_stations: Vec<u32>,
-    /// The states of the others are at most this much older than the claim's `through`.
+    /// The states of the others are at most this much older than the claim's `through`. Only release 0.5.0 sets it.
     #[prost(uint64, tag = "2")]
     pub delay_ms: u64,
     /// The station lacked old headers that others have, so its claim says nothing against one with the whole history.

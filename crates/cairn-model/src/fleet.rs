@@ -250,6 +250,14 @@ impl Fleet {
         (0..self.nodes.len() as u16).map(NodeId).filter(move |node| self.get_role(*node) == Some(role))
     }
 
+    /// Returns each revoked station with its entry in [`Retractions::revocation_numbers`].
+    pub fn iter_revoked_stations(&self) -> impl Iterator<Item = (NodeId, u64)> + '_ {
+        let revoked =
+            self.nodes.iter().zip(0..).filter(|(member, _)| member.is_revoked && member.role == Role::Station);
+        let get_number = |station| self.retractions.revocation_numbers.get(&station).copied().unwrap_or(0);
+        revoked.map(move |(_, index)| (NodeId(index), get_number(NodeId(index))))
+    }
+
     /// Returns the index of the named area that consists of exactly the cells of `region`, with or without its margin.
     pub fn find_area(&self, region: &Region) -> Option<u32> {
         let (tile, mask) = region.tiles.first_key_value()?;

@@ -140,6 +140,9 @@ pub struct LostPayload {
     pub id_prefix: Option<u64>,
 }
 
+/// The key of the entry that a repair leaves on a station, whose directory may come from a backup.
+pub const RESTORED_KEY: &[u8] = b"R";
+
 /// What a store holds durably at a start.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct RestoredState {
@@ -162,6 +165,8 @@ pub struct RestoredState {
     pub headers: RestoredHeaders,
     /// A station's store lists only what has arrived since its index was damaged. A later start has the rest.
     pub is_rebuilding: bool,
+    /// A station's store knows of a record that is missing, unreadable or in the quarantine. Otherwise a rebuilt index lists every local one.
+    pub has_damage: bool,
 }
 
 /// The payloads that a station's index lists, and that an outage of its object store keeps it from reading.

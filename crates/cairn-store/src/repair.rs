@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use cairn_model::storage::LostPayload;
+use cairn_model::storage::{LostPayload, RESTORED_KEY};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 
@@ -174,6 +174,9 @@ pub fn repair_directory(config: &StoreConfig, forces_rebuild: bool) -> Result<Re
     // The object store may have packs that an index from a backup lacks, and damage that it does not know of.
     store.set_archive_synchronized(false)?;
     store.request_all_checks()?;
+    if config.get_profile().is_archive && !forces_rebuild {
+        store.write_entry(RESTORED_KEY, Vec::new())?;
+    }
     store.volume().scrub_cursor.store(0, Ordering::Relaxed);
     let verified_count = store.scrub_payloads(u64::MAX)?.verified_count;
     problems.extend(

@@ -46,6 +46,11 @@ pub struct DamageReport {
 }
 
 impl DamageReport {
+    /// See [`cairn_model::storage::RestoredState::has_damage`].
+    pub(crate) fn has_damage(&self) -> bool {
+        self.retained_bytes > 0 || self.quarantine.has_records() || self.quarantine.may_lack_records
+    }
+
     /// Names the sole copies that the state machine does not know to be lost: by id prefix, by file in the quarantine, or
     /// by address.
     pub fn list_unreported_losses(&self) -> Vec<String> {

@@ -62,7 +62,10 @@ impl Store {
         let recovered = recover_store(config, Thoroughness::Start)?;
         let missing_count = recovered.missing_count.saturating_sub(recovered.state.lost.len());
         config.missing_record_count.fetch_add(missing_count as u64, Ordering::Relaxed);
-        Ok((Self::start_thread(config, recovered.committer, recovered.index_file)?, recovered.state))
+        let store = Self::start_thread(config, recovered.committer, recovered.index_file)?;
+        let has_damage = config.get_profile().is_archive
+            && (recovered.missing_count > 0 || store.read_damage_report()?.has_damage());
+        Ok((store, RestoredState { has_damage, ..recovered.state }))
     }
 
     pub(crate) fn start_thread(config: &StoreConfig, committer: Committer, index_file: IndexFile) -> Result<Self> {

@@ -238,7 +238,7 @@ pub struct KindCoverage {
     /// come from or through release 0.4.0.
     #[serde(default)]
     pub unheard_stations: Option<Vec<String>>,
-    /// Its states of the other stations may be this much older than `complete_through`. It is 0 over terrestrial links.
+    /// Always 0, except from a station of release 0.5.0, whose states of the others may be this much older than `complete_through`.
     #[serde(default)]
     pub complete_delay_s: Option<f64>,
     /// The kind is distinct, and older observations may be absent: `complete_since` is null, or does not reach back to

@@ -19,7 +19,8 @@ pub enum Role {
 pub struct StationClaims {
     /// The latest `complete_through` that it can give. Null while it makes no claim.
     pub complete_through: Option<Timestamp>,
-    /// The stations of which it has no current state. It names itself until it has replaced the headers of a lost disk.
+    /// The stations of which it has no current state. One that has lost its disk or is revoked, this one included, is among them
+    /// until every other station has been heard since.
     pub unheard_stations: Vec<String>,
     /// With more unheard stations than this, `complete_through` stops advancing.
     pub max_unheard_stations: usize,

@@ -26,6 +26,8 @@ pub fn build_status(services: &Services, role: &dyn RoleHandler) -> Status {
             archive.list_awaited_stations(&services.create_archive_view(), |peer| services.links.get(peer).is_some())
         }),
         unheard_stations: services.headers.unheard_stations().to_vec(),
+        awaits_admission: role.get_archive().is_some_and(|archive| !archive.is_admitted(&services.context)),
+        started_at: services.context.started_at,
         complete_through: services.headers.claim_bounds().map(|bounds| bounds.through.min(services.context.now)),
         missing_count: count_missing(services, role),
         unrecovered_count: role.get_archive().map_or(0, |archive| archive.count_unrecovered()),

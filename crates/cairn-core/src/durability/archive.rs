@@ -19,6 +19,7 @@ mod header_loss;
 mod lookup;
 mod losses;
 mod outage;
+mod progress_log;
 mod review;
 
 use std::collections::BTreeSet;
@@ -35,9 +36,9 @@ use cairn_model::sequence_set::SequenceSet;
 use cairn_model::storage::{RetiredSelection, RetiredStream, Transaction, Unreadable};
 use prost::Message as _;
 
-pub use self::counted_states::{CountedStates, HeardSet, StateScope};
-pub use self::header_loss::HeaderLoss;
-use self::header_loss::HeaderRepair;
+pub use self::counted_states::{CountedStates, StateScope};
+pub use self::header_loss::{ClaimProgress, HeaderLoss};
+use self::progress_log::{ProgressLog, StoredProgress};
 use super::completeness::Completeness;
 use super::incarnations::IncarnationLog;
 use super::issuer::{ReceiptIssuer, SignerRank, encode_sequences};
@@ -113,7 +114,7 @@ pub enum ArchiveChange {
     CommitNeeded,
 }
 
-/// Written with every transaction of a station. Tags 2, 5 and 6 are reserved.
+/// Written with every transaction of a station. Tags 2, 5, 6 and 9 are reserved.
 #[derive(Clone, PartialEq, prost::Message)]
 struct StoredArchive {
     #[prost(message, optional, tag = "1")]
@@ -129,10 +130,14 @@ struct StoredArchive {
     /// The station has had no link since its start, so no other node has its incarnations record.
     #[prost(bool, tag = "8")]
     is_record_unshared: bool,
-    #[prost(message, optional, tag = "9")]
-    header_repair: Option<HeaderRepair>,
     #[prost(message, optional, tag = "10")]
     counted_states: Option<CountedStates>,
+    /// Releases up to 0.5.0 leave out this field and the next.
+    #[prost(message, optional, tag = "11")]
+    progress: Option<StoredProgress>,
+    /// The observations that the station holds, in live and retired streams.
+    #[prost(uint64, tag = "12")]
+    item_count: u64,
 }
 
 /// What a station's store has of the archive at a start, apart from the inventory and the records.
@@ -143,6 +148,12 @@ pub struct RestoredArchive {
     pub changed_retired_streams: Vec<RetiredStream>,
     /// The table of headers has never been written, as after a rebuild of the index.
     pub has_new_header_table: bool,
+    /// See [`cairn_model::storage::RestoredState::is_rebuilding`].
+    pub is_rebuilding: bool,
+    /// See [`cairn_model::storage::RestoredState::has_damage`].
+    pub has_damage: bool,
+    /// The store has [`EntryKey::Restored`].
+    pub may_be_backup: bool,
 }
 
 pub struct Archive {
@@ -158,10 +169,8 @@ pub struct Archive {
     unannounced_losses: AliasSet,
     /// The announced losses since the start, and some that have been repaired.
     lost: AliasSet,
-    header_repair: Option<HeaderRepair>,
+    progress: ProgressLog,
     counted_states: CountedStates,
-    /// See [`Self::poll_rollback`].
-    has_new_rollback: bool,
     /// Held payloads that the store has indexed from packs, and not yet read back.
     unverified: AliasSet,
     unreadable: Unreadable,
@@ -202,10 +211,12 @@ pub struct Archive {
 impl Archive {
     /// Starts a new incarnation. The first [`Self::poll_changes`] calls compare the restored receipts with the
     /// restored payloads.
-    pub fn new(view: &ArchiveView, restored: RestoredArchive, is_rebuilding: bool) -> Self {
+    pub fn new(view: &ArchiveView, restored: RestoredArchive) -> Self {
+        let is_rebuilding = restored.is_rebuilding;
         let mut entropy = Entropy::new(blake3::keyed_hash(&view.context.config.seed, b"archive").as_bytes());
-        let stored = restored.entry.and_then(|bytes| StoredArchive::decode(bytes).ok()).unwrap_or_default();
+        let stored = restored.entry.clone().and_then(|bytes| StoredArchive::decode(bytes).ok()).unwrap_or_default();
         let stored_record = view.ledger.get_incarnations(view.context.id()).cloned();
+        let progress = ProgressLog::new(stored.progress, stored_record.as_ref());
         let mut live_streams: Vec<_> = view.held.iter_streams().map(|(stream, _)| stream).collect();
         live_streams.extend(view.records.iter_kind(RecordKind::RECEIPT).map(|record| StreamId(record.key.subject)));
         live_streams.sort_unstable();
@@ -221,9 +232,8 @@ impl Archive {
             changes: Vec::new(),
             unannounced_losses: AliasSet::new(),
             lost: AliasSet::new(),
-            header_repair: stored.header_repair,
-            counted_states: stored.counted_states.filter(|_| !is_rebuilding).unwrap_or_default(),
-            has_new_rollback: false,
+            progress,
+            counted_states: stored.counted_states.unwrap_or_default(),
             unverified: AliasSet::new(),
             unreadable: Unreadable::default(),
             unsigned: AliasSet::new(),
@@ -246,12 +256,13 @@ impl Archive {
             pending_timer: Timer::default(),
             retirement_timer: Timer::started_at(view.context.now),
         };
-        if stored.retired_item_count > restored.retired_item_count || is_rebuilding {
-            // Nothing here records what the station had signed for in those streams. An interim index has lost the recent
-            // headers too, unlike one that has lost some payloads, so the station must count as wiped.
+        let has_dropped_streams = stored.retired_item_count > restored.retired_item_count || is_rebuilding;
+        if has_dropped_streams {
+            // Nothing here records what the station had signed for in those streams.
             archive.incarnations.forget_history(archive.entropy.generate_nonce());
         }
-        archive.is_signing_anew = archive.incarnations.get_record().history.as_ref().is_some_and(|it| it.is_recovering);
+        archive.check_restored_headers(view, &restored, has_dropped_streams.then_some(stored.item_count));
+        archive.is_signing_anew = archive.incarnations.get_record().is_recovering();
         for row in restored.changed_retired_streams {
             let revival = archive.streams.revive_stream(row, view.context.now);
             archive.add_revival(Revival { sequences: view.get_held(revival.stream), ..revival });
@@ -268,6 +279,10 @@ impl Archive {
     /// Takes the value of [`EntryKey::Missing`], before the first [`Self::poll_changes`].
     pub fn restore_missing(&mut self, view: &ArchiveView, stream: StreamId, value: &[u8]) {
         self.missing.restore_entry(stream, value, &view.get_held(stream));
+        // The record does not name the payloads of a large loss.
+        if self.incarnations().is_recovering() && !self.incarnations().revoked.is_empty() {
+            self.lost.insert_stream(stream, self.missing.get_awaited().get_stream(stream).cloned().unwrap_or_default());
+        }
     }
 
     /// Returns the value of [`EntryKey::Missing`].
@@ -402,11 +417,15 @@ impl Archive {
     /// the station's own record does not replace it, so it has entered the records.
     pub fn handle_own_record(&mut self, view: &ArchiveView, record: &Record, is_newer: bool) {
         let nonce = self.entropy.generate_nonce();
-        let (mut has_new_incarnation, previous_loss_id) = (false, self.find_loss_id());
+        let mut has_new_incarnation = false;
         if record.key.kind == RecordKind::INCARNATIONS {
-            has_new_incarnation =
-                self.incarnations.check_record(&Incarnations::decode(record.body()).unwrap_or_default(), nonce);
+            let claimed = Incarnations::decode(record.body()).unwrap_or_default();
+            has_new_incarnation = self.incarnations.check_record(&claimed, nonce);
+            if claimed.is_admitted() && !self.is_admitted(view.context) {
+                self.incarnations.record_admission();
+            }
             if is_newer {
+                self.progress.stored.rebuilt_item_count = None;
                 // This disk does not know the record, so it may lack what was signed under it.
                 self.incarnations.record_unknown_ancestor(nonce);
                 self.completeness.record_unknown_loss();
@@ -439,10 +458,7 @@ impl Archive {
             self.completeness.record_unknown_loss();
             self.restart_signing(view);
         }
-        if self.find_loss_id() != previous_loss_id || (is_newer && record.key.kind == RecordKind::INCARNATIONS) {
-            (self.header_repair, self.has_new_rollback) = (None, true);
-            self.counted_states = CountedStates::default();
-        }
+        self.check_rollback();
     }
 
     /// Notes a manifest that may add or revoke stations.
@@ -467,7 +483,7 @@ impl Archive {
         self.is_lookup_failing = false;
         self.review_progress(view);
         self.review_idle_streams(view, collect_busy);
-        if self.completeness.has_compared_with_peer() && self.unannounced_losses.is_empty() {
+        if self.has_compared_with_peer() && self.is_admitted(view.context) && self.unannounced_losses.is_empty() {
             self.sign_round(view, rank);
         }
     }
@@ -488,7 +504,7 @@ impl Archive {
         if std::mem::take(&mut self.has_new_header_table) && !losses.is_empty() {
             // Other losses leave the recent headers in the table. For its claims, this station now counts as wiped.
             self.incarnations.announce_rollback(self.entropy.generate_nonce());
-            self.counted_states = CountedStates::default();
+            self.check_rollback();
             self.has_uncommitted_header_loss = true;
         }
         if !losses.is_empty() {
@@ -542,7 +558,8 @@ impl Archive {
             restoration: self.restoration.encode(),
             unreceipted_since: self.missing.get_unreceipted_since(),
             is_record_unshared: !self.is_record_shared,
-            header_repair: self.header_repair,
+            progress: Some(self.progress.start_commit()),
+            item_count: view.held.len() + self.streams.count_retired_items(),
             counted_states: Some(self.counted_states.clone()).filter(|it| *it != CountedStates::default()),
         };
         transaction.entries.push((EntryKey::Archive.to_bytes(), Some(stored.encode_to_vec().into())));
@@ -551,6 +568,9 @@ impl Archive {
     /// Returns whether the transaction has made new receipts durable.
     pub fn finish_commit(&mut self, is_durable: bool, now: Timestamp) -> bool {
         self.has_uncommitted_header_loss &= !is_durable;
+        if is_durable {
+            self.progress.finish_commit();
+        }
         let receipts = self.issuer.finish_commit(is_durable);
         let has_receipts = !receipts.is_empty();
         // The first round after a start or a loss has every outdated live stream.

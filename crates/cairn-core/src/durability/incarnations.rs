@@ -39,6 +39,8 @@ pub struct IncarnationLog {
     round: u32,
     /// Whether `loss_id` is already new since the start, so that further signs of the same wipe or rollback add nothing.
     has_new_loss_id: bool,
+    /// See [`Self::is_rolled_back`].
+    is_rolled_back: bool,
     needs_publication: bool,
 }
 
@@ -61,7 +63,8 @@ impl IncarnationLog {
             start_recovery(history, nonce);
         }
         let lost = history.lost.to_set().unwrap_or_default();
-        let mut log = Self { record, lost, round, has_new_loss_id: is_new_disk, needs_publication: true };
+        let mut log =
+            Self { record, lost, round, has_new_loss_id: is_new_disk, is_rolled_back: false, needs_publication: true };
         log.add_incarnation(nonce);
         log
     }
@@ -114,6 +117,16 @@ impl IncarnationLog {
     /// See [`DiskHistory::readmission_number`].
     pub fn set_readmission_number(&mut self, number: u64) {
         self.needs_publication |= get_history(&mut self.record).readmission_number.replace(number) != Some(number);
+    }
+
+    /// See [`DiskHistory::is_admitted`].
+    pub fn record_admission(&mut self) {
+        self.needs_publication |= !std::mem::replace(&mut get_history(&mut self.record).is_admitted, true);
+    }
+
+    /// Returns whether anything since the start has shown that the disk lacks what the station had before.
+    pub fn is_rolled_back(&self) -> bool {
+        self.is_rolled_back
     }
 
     /// Notes that the station is not catching up.
@@ -211,6 +224,7 @@ impl IncarnationLog {
 
     /// Starts a recovery, unless this start has already done so. It voids no receipt.
     pub fn announce_rollback(&mut self, nonce: u64) {
+        self.is_rolled_back = true;
         if !std::mem::replace(&mut self.has_new_loss_id, true) {
             start_recovery(get_history(&mut self.record), nonce);
             self.needs_publication = true;

@@ -73,9 +73,26 @@ impl HeaderExchange {
         self.rules.get_retention_start(now).max(self.find_latest_omission().unwrap_or(Timestamp::MIN))
     }
 
-    /// `held` has the payloads of the live streams. `recent` has other streams only with `lists_retired`. Returns `None`
-    /// until the table has covered the payloads once.
-    pub fn describe_holdings(&mut self, held: &AliasSet, lists_retired: bool, now: Timestamp) -> Option<Holdings> {
+    /// Returns the table's members in the streams of which `held` has no payload.
+    pub fn collect_unheld_streams(&self, held: &AliasSet) -> AliasSet {
+        let mut members = AliasSet::new();
+        for (stream, known) in self.table.index().known().iter_streams() {
+            if held.get_stream(stream).is_none() {
+                members.insert_stream(stream, known.clone());
+            }
+        }
+        members
+    }
+
+    /// `held` has the payloads of the live streams, and `retired` members of the table that retired streams hold. `recent` has
+    /// those only with `lists_retired`. Returns `None` until the table has covered the payloads once.
+    pub fn describe_holdings(
+        &mut self,
+        held: &AliasSet,
+        retired: &AliasSet,
+        lists_retired: bool,
+        now: Timestamp,
+    ) -> Option<Holdings> {
         let copied_at = self.table.copies().get_completed_at(now)?;
         let (has_omissions, uncopied) = (self.find_latest_omission().is_some(), self.collect_uncopied());
         let old_until = self.find_old_until(now);
@@ -87,15 +104,13 @@ impl HeaderExchange {
                 comparison.old_members.set_word(key.stream, key.index, block.content.get_member_bits());
             }
         }
-        let mut recent = AliasSet::new();
-        for (stream, known) in index.known().iter_streams() {
-            if lists_retired || held.get_stream(stream).is_some() {
-                recent.insert_stream(stream, known.clone());
-            }
-        }
-        recent.remove_all(&comparison.old_members);
+        let mut listed = index.known().difference(retired);
+        let recent = if lists_retired { index.known() } else { &listed }.difference(&comparison.old_members);
         // Without an omission, the table has every payload that needs a header.
-        let old = if has_omissions { held.difference(&recent) } else { held.intersection(&comparison.old_members) };
+        if has_omissions {
+            listed.insert_all(held);
+        }
+        let old = listed.difference(&recent);
         let old = old.difference(&uncopied).difference(&comparison.unneeded);
         let old_until = (has_omissions || !comparison.old_members.is_empty()).then_some(old_until);
         Some(Holdings { copied_at, recent, old, old_until })

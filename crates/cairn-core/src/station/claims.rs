@@ -10,7 +10,6 @@ use prost::Message as _;
 
 use super::backlog::ReplicationBacklog;
 use super::candidates::CandidateLoader;
-use super::state::iter_stateless_stations;
 use crate::contacts::iter_coming_contacts;
 use crate::driver::{Action, RetiredRequest};
 use crate::durability::archive::{Archive, ArchiveChange};
@@ -33,7 +32,7 @@ pub fn get_claim_audit(archive: &Archive, services: &Services) -> ClaimAudit {
     ClaimAudit {
         checks_own_receipts: !archive.has_compared_with_peer()
             || context.is_within_cycles(context.started_at, AUDIT_CYCLES),
-        awaits_claims: archive.is_catching_up() || iter_stateless_stations(services).next().is_some(),
+        awaits_claims: archive.is_catching_up(),
     }
 }
 

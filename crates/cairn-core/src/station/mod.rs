@@ -130,13 +130,15 @@ fn verify_named_losses(services: &mut Services, record: &Record) {
 impl Station {
     /// `services` has the restored records.
     pub fn new(services: &Services, restored: RestoredArchive) -> Self {
+        let mut archive = Archive::new(&services.create_archive_view(), restored);
+        archive.migrate_revocations(&services.context, services.headers.compute_rules_digest());
         Self {
             backbone: Backbone::default(),
             topology: Topology::default(),
             arrival_reporter: ArrivalReporter::default(),
             backlog: ReplicationBacklog::default(),
             upload_review_timer: Timer::default(),
-            archive: Archive::new(&services.create_archive_view(), restored, services.inventory.is_rebuilding()),
+            archive,
             states: StateExchange::new(services),
             candidates: CandidateLoader::default(),
             replication: Replication::default(),
@@ -424,6 +426,8 @@ impl RoleHandler for Station {
         match key {
             EntryKey::Intent(name) => self.upload_requester.intents_mut().restore_entry(name, value),
             EntryKey::Missing(stream) => self.archive.restore_missing(&services.create_archive_view(), stream, &value),
+            // The transaction that deletes it also stores the loss.
+            EntryKey::Restored => services.persistence.write_entry(key),
             _ => {}
         }
     }
@@ -652,13 +656,13 @@ impl RoleHandler for Station {
     }
 
     fn handle_record_change(&mut self, services: &mut Services, change: RecordChange) {
-        self.states.check_record(services, &change);
+        state::check_record(services, &change);
         match change {
             RecordChange::Accepted { record } if record.key.kind == RecordKind::BOOKING => {
                 self.apply_booking(services, &record)
             }
             RecordChange::Accepted { record } if record.key.kind == RecordKind::STATION_STATE => {
-                self.states.receive_state(&self.archive, services, &record)
+                self.states.receive_state(&mut self.archive, services, &record)
             }
             RecordChange::Accepted { record } => {
                 if record.key.kind == RecordKind::RECEIPT {
@@ -681,7 +685,7 @@ impl RoleHandler for Station {
     fn handle_fleet_change(&mut self, services: &mut Services, has_new_values: bool) {
         self.topology.compute_routes(&services.context);
         self.archive.handle_fleet_change(&services.create_archive_view());
-        self.states.check_validity(&self.archive, services);
+        self.states.check_validity(services);
         if has_new_values {
             self.flood_order = FloodOrder::default();
             self.handle_candidate_change(services);

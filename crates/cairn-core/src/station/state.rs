@@ -4,39 +4,39 @@
 //! whether their kind is distinct or not, because those form long runs. A reader learns that one is not distinct from its
 //! summary, which travels with the headers.
 
-mod receipts;
+mod causality;
 mod record;
+mod waiting;
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
-use cairn_model::claim::PeerSummary;
+use cairn_model::claim::{Incarnations, PeerSummary};
 use cairn_model::clock::{has_stepped, is_in_future};
 use cairn_model::completeness::ClaimBounds;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::plan::Contact;
 use cairn_model::record::{Record, RecordKind};
-use cairn_model::sequence_set::SequenceSet;
 use prost::Message as _;
 
-use self::receipts::ReceiptStates;
-pub use self::receipts::iter_stateless_stations;
+use self::causality::Causality;
 use self::record::StationState;
-use super::horizons::{Horizon, HorizonLimits, Horizons, PerStation, WaitingState};
+use self::waiting::{WaitingState, WaitingStates};
+use super::horizons::{Horizon, HorizonLimits, Horizons, OtherStation, PerStation, StateFacts, StationView};
 use super::topology::Topology;
 use crate::context::Context;
-use crate::durability::archive::{Archive, HeaderLoss, HeardSet, StateScope};
+use crate::durability::archive::{Archive, ClaimProgress, HeaderLoss, StateScope};
 use crate::services::{RecordChange, Services};
-use crate::status::HEALTH_PERIOD_MS;
 use crate::timer::Timer;
 
 /// The period of a station's states adds to the age of every claim. It is this fraction of a cycle, between the first two
 /// limits, and grows with their size up to the third.
-const PERIOD_DIVISOR: i64 = 50;
+const PERIOD_DIVISOR: i64 = 43;
 const MIN_PERIOD_MS: i64 = 10_000;
-const SMALL_STATE_PERIOD_MS: i64 = 30_000;
+const SMALL_STATE_PERIOD_MS: i64 = 35_000;
 const MAX_PERIOD_MS: i64 = 60_000;
 const PERIOD_PER_BYTE_MS: i64 = 20;
 /// After a new link or a loss, the interval doubles from this up to the period, so that claims resume soon.
@@ -52,7 +52,11 @@ const HISTORY_WAIT_DIVISOR: i64 = 4;
 
 pub struct StateExchange {
     horizons: Horizons,
-    /// The rules under which `horizons` and `excused` hold.
+    waiting: WaitingStates,
+    /// By station: its newest state with its time, if that is under a manifest which this station has yet to get.
+    deferred: BTreeMap<NodeId, (StationState, Option<Timestamp>)>,
+    causality: Causality,
+    /// The rules under which the states and `excused` hold.
     rules_digest: u64,
     clock_read_at: Timestamp,
     /// See [`StationState::echoes`].
@@ -62,12 +66,9 @@ pub struct StateExchange {
     /// Aliases that need no header though they are neither in the table nor in the inventory: the payloads of retired
     /// streams, and what the table has deleted, which the claims already exclude.
     excused: AliasSet,
-    published_losses: Option<(HeaderLoss, HeaderLoss)>,
-    /// See [`StationState::heard_stations`] and [`StationState::relayed_sets`].
-    published_heard: PerStation<NodeId>,
-    published_relayed: PerStation<NodeId>,
-    receipt_states: ReceiptStates,
-    receipt_timer: Timer,
+    /// The members of the table that retired streams are known to hold.
+    retired: AliasSet,
+    published_progress: Option<ClaimProgress>,
     period_ms: i64,
     interval_ms: i64,
     publication_timer: Timer,
@@ -98,22 +99,46 @@ fn collect_listed(services: &Services) -> Option<AliasSet> {
     listed
 }
 
-/// Returns whether this station waits for a payload whose header it lacks, and that only `stations` have receipted.
-fn awaits_sole_copy(archive: &Archive, services: &Services, stations: &[NodeId]) -> bool {
-    let mut awaited = archive.awaited_payloads().clone();
-    services.headers.remove_known(&mut awaited);
-    awaited.iter_streams().any(|(stream, sequences)| {
-        let [receipted, receipted_elsewhere] = [true, false].map(|is_listed| {
-            let receipts = services.ledger.iter_receipts(stream, |station| stations.contains(&station) == is_listed);
-            receipts.fold(SequenceSet::new(), |all, (_, sequences)| all | sequences)
-        });
-        !sequences.is_disjoint(&(receipted - receipted_elsewhere))
-    })
+/// A state has the low half of each incarnation, which is random.
+fn get_short_incarnation(record: &Incarnations) -> Option<u32> {
+    record.get_current().map(|incarnation| incarnation as u32)
+}
+
+fn list_other_stations(Services { context, ledger, .. }: &Services) -> PerStation<OtherStation> {
+    let fleet = context.fleet();
+    let unrevoked = fleet.iter_role(Role::Station).map(|station| (station, None));
+    let stations = unrevoked.chain(fleet.iter_revoked_stations().map(|(station, number)| (station, Some(number))));
+    let describe_station = |(id, revocation_number)| {
+        let is_later = fleet.later_stations.contains(&id);
+        let record = ledger.get_incarnations(id);
+        let is_admitted = !is_later || record.is_some_and(Incarnations::is_admitted);
+        let is_first_disk = is_later && record.is_some_and(Incarnations::is_first_disk);
+        OtherStation { id, is_later, is_admitted, is_first_disk, revocation_number }
+    };
+    stations.filter(|(station, _)| *station != context.id()).map(describe_station).collect()
+}
+
+/// Returns whether the author of `state` may know of a station or a revocation that this station's manifest lacks.
+fn has_unknown_manifest(context: &Context, state: &StationState) -> bool {
+    let fleet = context.fleet();
+    let is_station = |index: &u32| fleet.nodes.get(*index as usize).is_some_and(|member| member.role == Role::Station);
+    state.manifest_number > fleet.manifest_number || !state.named_stations.iter().all(is_station)
+}
+
+/// Withdraws the claims until the next tick if `change` may reveal a loss.
+pub fn check_record(services: &mut Services, change: &RecordChange) {
+    let may_reveal_loss = match change {
+        RecordChange::Accepted { record } => record.key.kind == RecordKind::INCARNATIONS,
+        RecordChange::OwnClaimReceived { record, is_newer } => *is_newer && record.key.kind != RecordKind::ARCHIVE,
+    };
+    if may_reveal_loss {
+        services.headers.set_claim_bounds(None, services.headers.unheard_stations().to_vec());
+    }
 }
 
 /// Returns the time until which the plan explains that no later state of `station` than that of `state_at` has arrived. The
 /// next is signed within `interval_ms`. The terrestrial links that leave one of the `sides` are known to be cut.
-fn find_horizon(
+fn find_due_time(
     context: &Context,
     station: NodeId,
     state_at: Timestamp,
@@ -146,17 +171,17 @@ impl StateExchange {
     pub fn new(services: &Services) -> Self {
         let now = services.context.now;
         Self {
-            horizons: Horizons::new(now),
+            horizons: Horizons::default(),
+            waiting: WaitingStates::default(),
+            deferred: BTreeMap::new(),
+            causality: Causality::default(),
             rules_digest: services.headers.compute_rules_digest(),
             clock_read_at: now,
             echoes: BTreeMap::new(),
             connected_stations: Vec::new(),
             excused: AliasSet::new(),
-            published_losses: None,
-            published_heard: PerStation::new(),
-            published_relayed: PerStation::new(),
-            receipt_states: ReceiptStates::default(),
-            receipt_timer: Timer::default(),
+            retired: AliasSet::new(),
+            published_progress: None,
             period_ms: MIN_PERIOD_MS,
             interval_ms: 0,
             publication_timer: Timer::default(),
@@ -171,147 +196,193 @@ impl StateExchange {
         self.interval_ms = 0;
     }
 
-    /// Forgets the horizons if the clock has stepped back, or if the manifest has changed which headers a table keeps.
-    pub fn check_validity(&mut self, archive: &Archive, services: &mut Services) {
+    /// Forgets the states if the clock has stepped back, or if the manifest has changed which headers a table keeps.
+    pub fn check_validity(&mut self, services: &mut Services) {
         let (now, rules_digest) = (services.context.now, services.headers.compute_rules_digest());
         let previous = std::mem::replace(&mut self.clock_read_at, now);
-        if rules_digest != self.rules_digest || (now < previous && has_stepped(previous, now)) {
-            // A recovering station may have been repaired without the headers that the new rules need.
-            let horizons = if archive.is_recovering() { Horizons::new(now) } else { self.horizons.restart(now) };
-            *self = Self { horizons, echoes: std::mem::take(&mut self.echoes), ..Self::new(services) };
-            services.headers.set_claim_bounds(None, Vec::new());
+        let has_stepped_back = now < previous && has_stepped(previous, now);
+        if rules_digest == self.rules_digest && !has_stepped_back {
+            return;
         }
-    }
-
-    /// Withdraws the claims until the next tick if `change` may reveal a loss. A station's incarnations record precedes
-    /// the state that admits its loss, so only a later state of it can repair this station.
-    pub fn check_record(&mut self, services: &mut Services, change: &RecordChange) {
-        let may_reveal_loss = match change {
-            RecordChange::Accepted { record } if record.key.kind == RecordKind::INCARNATIONS => {
-                self.horizons.record_loss(record.key.author, HeaderLoss::All);
-                true
-            }
-            RecordChange::Accepted { .. } => false,
-            RecordChange::OwnClaimReceived { record, is_newer } => *is_newer && record.key.kind != RecordKind::ARCHIVE,
-        };
-        if may_reveal_loss {
-            services.headers.set_claim_bounds(None, services.headers.unheard_stations().to_vec());
+        let Self { mut horizons, deferred, causality, echoes, .. } = std::mem::replace(self, Self::new(services));
+        horizons.clear_states();
+        (self.horizons, self.echoes) = (horizons, echoes);
+        if !has_stepped_back {
+            (self.deferred, self.causality) = (deferred, causality);
         }
+        services.headers.set_claim_bounds(None, Vec::new());
     }
 
     /// Takes a [`RecordKind::STATION_STATE`] that has just entered the records.
-    pub fn receive_state(&mut self, archive: &Archive, services: &mut Services, record: &Record) {
-        self.check_validity(archive, services);
+    pub fn receive_state(&mut self, archive: &mut Archive, services: &mut Services, record: &Record) {
+        self.check_validity(services);
         let (context, station) = (&services.context, record.key.author);
-        let Some(state) = StationState::decode(record.body()).ok().filter(|_| station != context.id()) else { return };
+        let Some(mut state) = StationState::decode(record.body()).ok().filter(|_| station != context.id()) else {
+            return;
+        };
         self.echoes.insert(station.0.into(), state.signed_at);
+        self.deferred.remove(&station);
+        state.echoes.retain(|index, echo| *index == u32::from(context.id().0) && self.causality.has_signed(*echo));
         // A time in the future is from a wrong clock. A delay on the way can hide that, so the author states its lead.
         let corrected_at = state.clock_lead_ms.map(|lead_ms| state.signed_at.saturating_sub_unsigned(lead_ms));
-        let times = [corrected_at, state.echoes.get(&context.id().0.into()).copied()].into_iter().flatten();
+        let times = corrected_at.into_iter().chain(state.echoes.values().copied());
         let signed_at = times.filter(|time| !is_in_future(*time, context.now)).max();
-        let (Some(signed_at), Ok(recent), Ok(old)) = (signed_at, state.recent.to_set(), state.old.to_set()) else {
+        let state_at = signed_at.map(|time| time.min(context.now).saturating_sub_unsigned(state.lag_ms).max(0));
+        if has_unknown_manifest(context, &state) {
+            self.deferred.insert(station, (state, state_at));
+        } else {
+            self.add_state(archive, services, station, state, state_at);
+        }
+    }
+
+    /// Returns the incarnations and the progress that a state of release 0.5.0 stands for. Its author counts every station
+    /// of its manifest, and may have taken itself for repaired without proof.
+    fn convert_previous_state(
+        &self,
+        Services { context, ledger, .. }: &Services,
+        station: NodeId,
+        state: &StationState,
+    ) -> (PerStation<(NodeId, u32)>, ClaimProgress) {
+        let mut progress = ClaimProgress::default();
+        let is_recovering = ledger.get_incarnations(station).is_none_or(Incarnations::is_recovering);
+        progress.set_loss(if is_recovering { HeaderLoss::All } else { HeaderLoss::decode_value(state.confirmed_loss) });
+        progress.insert_started(context.fleet().later_stations.iter().copied().filter(|it| *it != context.id()));
+        // The state is later than all that this station knew when it signed the echoed one.
+        let covered_at = state.echoes.values().next().map(|echo| echo.saturating_sub_unsigned(state.lag_ms));
+        (covered_at.map(|time| self.causality.collect_known(time)).unwrap_or_default(), progress)
+    }
+
+    /// `state_at` is `None` if no clock can date the state. It then gives no horizon.
+    fn add_state(
+        &mut self,
+        archive: &mut Archive,
+        services: &Services,
+        station: NodeId,
+        state: StationState,
+        state_at: Option<Timestamp>,
+    ) {
+        let context = &services.context;
+        let (Some(state_at), Ok(recent), Ok(old)) = (state_at, state.recent.to_set(), state.old.to_set()) else {
             return;
         };
         let may_lack_retired = archive.may_lack_retired(context, &state.retired_rounds);
-        if state.rules_digest != self.rules_digest || (may_lack_retired && !lists_retired(&state.retired_rounds)) {
+        // The digest lacks the revocation of a station whose index is contested.
+        let fleet = context.fleet();
+        let precedes_revocation =
+            fleet.iter_revoked_stations().any(|(_, number)| state.manifest_number < number.min(fleet.manifest_number));
+        if state.rules_digest != self.rules_digest
+            || precedes_revocation
+            || (may_lack_retired && !lists_retired(&state.retired_rounds))
+        {
             return;
         }
-        let state_at = signed_at.min(context.now).saturating_sub_unsigned(state.lag_ms).max(0);
-        let least_loss = if is_rolled_back(services, station) { HeaderLoss::All } else { HeaderLoss::None };
-        let decode_loss = |loss| HeaderLoss::try_from(loss).unwrap_or(HeaderLoss::All).max(least_loss);
+        let (incarnations, mut progress) = match state.progress.clone() {
+            Some(progress) => (state.collect_incarnations(), progress),
+            None => self.convert_previous_state(services, station, &state),
+        };
+        if is_rolled_back(services, station) {
+            progress.record_loss();
+        }
         let sides = [&self.connected_stations[..], &state.connected_stations];
         let is_connected = sides[0].contains(&station.0.into()) || sides[1].contains(&context.id().0.into());
-        let until =
-            if is_connected { state_at } else { find_horizon(context, station, state_at, 2 * self.period_ms, &sides) };
-        let waiting = WaitingState {
-            horizon: Horizon { state_at, until },
-            is_connected,
-            manifest_number: state.manifest_number,
-            heard_set: HeardSet {
-                station: station.0.into(),
-                version: record.version,
-                heard_stations: state.heard_stations,
-            },
-            relayed_sets: state.relayed_sets,
-            scope: StateScope {
-                signed_at: state.signed_at,
-                covered_at: state.signed_at.saturating_sub_unsigned(state.lag_ms),
-                retired_item_count: state.retired_item_count,
-                rules_digest: state.rules_digest,
-            },
-            loss: decode_loss(state.loss),
-            confirmed_loss: decode_loss(state.confirmed_loss),
-            has_unindexed_packs: state.has_unindexed_packs,
-            recent,
-            old,
-            has_unlisted_streams: may_lack_retired && state.old_until.is_some(),
+        let due_at =
+            if is_connected { state_at } else { find_due_time(context, station, state_at, 2 * self.period_ms, &sides) };
+        let facts = Arc::new(StateFacts {
+            horizon: Horizon { state_at, due_at },
+            incarnations,
             old_until: state.old_until.unwrap_or(state_at),
+            progress,
+            has_unindexed_packs: state.has_unindexed_packs,
+        });
+        archive.update_progress(|progress| self.horizons.add_state(station, &facts, progress));
+        let scope = StateScope {
+            signed_at: state.signed_at,
+            covered_at: state.signed_at.saturating_sub_unsigned(state.lag_ms),
+            retired_item_count: state.retired_item_count,
+            rules_digest: state.rules_digest,
         };
-        self.horizons.add_state(station, waiting, context.now);
+        let has_unlisted_streams = may_lack_retired && state.old_until.is_some();
+        self.waiting.add_state(station, WaitingState { facts, scope, recent, old, has_unlisted_streams }, context.now);
     }
 
-    /// Adds the states that the [`receipts`] of stations of 0.4.0 stand for.
-    fn read_receipts(&mut self, archive: &Archive, services: &mut Services) {
-        if !self.receipt_timer.poll(services.context.now, self.period_ms) {
-            return;
-        }
-        for (station, state_at) in self.receipt_states.poll_times(services) {
-            let until = find_horizon(&services.context, station, state_at, HEALTH_PERIOD_MS, &[]);
-            if let Some(state) = receipts::build_state(archive, services, station, Horizon { state_at, until })
-                && !is_rolled_back(services, station)
-            {
-                self.horizons.add_state(station, state, services.context.now);
+    /// Notes which stations have run, and under which incarnations. A state names a later station only once the disk has its start.
+    fn update_incarnations(&mut self, archive: &mut Archive, services: &Services, others: &[OtherStation]) {
+        let Services { context, ledger, .. } = services;
+        let started = others.iter().filter(|it| it.is_later && ledger.get_incarnations(it.id).is_some());
+        archive.update_progress(|progress| progress.insert_started(started.map(|station| station.id)));
+        let mut is_change =
+            self.causality.set_incarnation(context.id(), get_short_incarnation(archive.incarnations()), context.now);
+        for station in others {
+            let is_rolled_back = is_rolled_back(services, station.id);
+            if is_rolled_back {
+                self.horizons.withdraw_horizons(station.id);
             }
+            let is_named = !is_rolled_back
+                && station.revocation_number.is_none()
+                && (!station.is_later || archive.has_stored_start(station.id));
+            let incarnation = ledger.get_incarnations(station.id).and_then(get_short_incarnation);
+            is_change |= self.causality.set_incarnation(station.id, incarnation.filter(|_| is_named), context.now);
+        }
+        if is_change {
+            self.expedite_publication();
         }
     }
 
     pub fn handle_tick(&mut self, archive: &mut Archive, services: &mut Services, topology: &Topology) {
-        self.check_validity(archive, services);
-        self.read_receipts(archive, services);
-        let (id, fleet) = (services.context.id(), services.context.fleet());
-        self.horizons
-            .set_stations(&PerStation::from_iter(fleet.iter_role(Role::Station).filter(|station| *station != id)));
+        self.check_validity(services);
+        let (id, fleet, now) = (services.context.id(), services.context.fleet(), services.context.now);
         let connected = fleet.iter_role(Role::Station).filter(|it| *it == id || topology.is_connected(*it));
         self.connected_stations.clear();
         self.connected_stations.extend(connected.map(|station| u32::from(station.0)));
-        let slowest_period_ms = if self.receipt_states.has_unlinked_station() { HEALTH_PERIOD_MS } else { 0 };
-        let limits = HorizonLimits {
-            now: services.context.now,
-            max_unheard_count: fleet.max_unheard_stations,
-            grace_ms: 2 * self.period_ms + MIN_PERIOD_MS + slowest_period_ms,
-            max_history_wait_ms: services.context.cycle_ms() / HISTORY_WAIT_DIVISOR,
-        };
-        if archive.poll_rollback() {
-            self.horizons.reopen_repairs(limits.now);
+        let (others, max_unheard_count) = (list_other_stations(services), fleet.max_unheard_stations);
+        let is_later = fleet.later_stations.contains(&id);
+        archive.check_repair(self.rules_digest);
+        self.update_incarnations(archive, services, &others);
+        let is_known = |_: &NodeId, (state, _): &mut (StationState, _)| !has_unknown_manifest(&services.context, state);
+        for (station, (state, state_at)) in Vec::from_iter(self.deferred.extract_if(.., is_known)) {
+            self.add_state(archive, services, station, state, state_at);
         }
         self.update_excused(services);
         self.count_states(archive, services);
-        let heard = self.horizons.list_heard(|station| topology.is_connected(station), limits);
-        archive.record_heard_stations(&heard);
-        let hold_sole_copy = |stations: &[NodeId]| {
-            archive.get_header_loss() == HeaderLoss::All && awaits_sole_copy(archive, services, stations)
+
+        let view = StationView {
+            id,
+            incarnation: get_short_incarnation(archive.incarnations()).expect("a station has an incarnation"),
+            is_first_disk: is_later && archive.incarnations().is_first_disk(),
+            has_unindexed_packs: archive.has_unindexed_packs(),
+            max_unheard_count,
+            others: &others,
         };
-        let has_unindexed_packs = archive.has_unindexed_packs();
-        self.horizons.check_partners(id, has_unindexed_packs, archive.counted_states(), hold_sole_copy, limits.now);
-        let mut lost = archive.collect_lost();
-        services.headers.remove_known(&mut lost);
         // Peers reveal a rollback, and the stations that an old manifest lacks.
         let has_compared = archive.has_compared_with_peer() && !services.headers.has_suspended_claims();
-        let least_loss = if lost.is_empty() { HeaderLoss::None } else { HeaderLoss::History };
         if has_compared {
-            let confirmed = self.horizons.confirm_repairs(limits.now, services.context.cycle_ms());
-            let uncompared = if has_unindexed_packs { HeaderLoss::All } else { self.horizons.get_uncompared() };
-            archive.limit_header_loss(confirmed.min(uncompared).max(least_loss));
+            archive.update_progress(|progress| self.horizons.review_progress(view, progress));
+            if !archive.is_admitted(&services.context) && self.horizons.may_admit(view, archive.claim_progress()) {
+                archive.record_admission();
+            }
         }
-        let loss = archive.get_header_loss().min(self.horizons.get_provisional_loss()).max(least_loss);
-        let bounds = self.horizons.compute_bounds(id, loss, limits).filter(|_| has_compared).map(|bounds| {
-            let own_since = (loss != HeaderLoss::None).then(|| services.headers.find_old_until(limits.now));
-            ClaimBounds { since: own_since.map_or(bounds.since, |since| since.max(bounds.since)), ..bounds }
-        });
-        services.headers.set_claim_bounds(bounds, self.horizons.list_unheard(id, loss, limits));
+        let limits = HorizonLimits {
+            now,
+            grace_ms: 2 * self.period_ms + MIN_PERIOD_MS,
+            max_history_wait_ms: services.context.cycle_ms() / HISTORY_WAIT_DIVISOR,
+            old_until: services.headers.find_old_until(now),
+        };
+        // A state may have counted by a payload that is now corrupt.
+        let mut lost = archive.collect_lost();
+        services.headers.remove_known(&mut lost);
+        let mut progress = archive.claim_progress().clone();
+        let bounds =
+            self.horizons.compute_bounds(view, &progress, limits).filter(|_| has_compared).map(|bounds| ClaimBounds {
+                since: if lost.is_empty() { bounds.since } else { bounds.since.max(limits.old_until) },
+                ..bounds
+            });
+        services.headers.set_claim_bounds(bounds, self.horizons.list_unheard(view, &progress, limits));
+        if !lost.is_empty() {
+            progress.set_loss(progress.get_loss().max(HeaderLoss::History));
+        }
         self.request_lacking(services, lost, limits);
         if has_compared && !services.links.is_empty() {
-            self.publish_state(archive, services, loss, heard);
+            self.publish_state(archive, services, view, progress);
         }
     }
 
@@ -330,10 +401,10 @@ impl StateExchange {
     }
 
     fn count_states(&mut self, archive: &mut Archive, services: &Services) {
-        if !self.horizons.has_waiting_states() {
+        if self.waiting.is_empty() {
             return;
         }
-        self.horizons.excuse_retired(archive.counted_states(), services.context.cycle_ms());
+        self.waiting.excuse_retired(archive.counted_states(), services.context.cycle_ms());
         // A payload counts once the table has its header, or the claims exclude it.
         let uncopied = LazyCell::new(|| services.headers.collect_uncopied());
         let remove_known = |aliases: &mut AliasSet| {
@@ -349,10 +420,13 @@ impl StateExchange {
             self.excused.insert_all(&retired);
             is_resolved
         };
-        let manifest_number = services.context.fleet().manifest_number;
-        for state in self.horizons.count_states(remove_known, manifest_number, services.context.now) {
-            archive.record_counted_state(&state.heard_set, state.scope, &state.relayed_sets);
-        }
+        let mut whole_scopes = PerStation::new();
+        let count_state = |station, state: &WaitingState, lacking| {
+            self.horizons.count_state(station, &state.facts, lacking);
+            whole_scopes.extend((lacking == HeaderLoss::None).then_some((station, state.scope)));
+        };
+        self.waiting.review_states(remove_known, count_state, services.context.now);
+        whole_scopes.into_iter().for_each(|(station, scope)| archive.record_counted_state(station, scope));
     }
 
     /// Asks one linked station at a time for the headers that do not arrive by themselves: old ones, and those that would
@@ -361,7 +435,7 @@ impl StateExchange {
         if !self.request_timer.poll(limits.now, REQUEST_TIMEOUT_MS) {
             return;
         }
-        let (mut stations, mut lacking) = self.horizons.find_stalled(limits, REQUEST_TIMEOUT_MS);
+        let (mut stations, mut lacking) = self.waiting.find_stalled(limits, REQUEST_TIMEOUT_MS);
         lacking.insert_all(&lost);
         stations.retain(|station| services.links.get(*station).is_some());
         if stations.is_empty() {
@@ -373,50 +447,62 @@ impl StateExchange {
         }
     }
 
+    /// A stream of which the station holds no payload is listed, unless a lookup has shown that it is retired.
+    fn update_retired(&mut self, archive: &mut Archive, services: &Services) {
+        let unheld = services.headers.collect_unheld_streams(services.inventory.held());
+        self.retired = self.retired.intersection(&unheld);
+        self.retired.insert_all(&archive.find_retired(&unheld.difference(&self.retired)).0);
+    }
+
     fn publish_state(
         &mut self,
-        archive: &Archive,
+        archive: &mut Archive,
         services: &mut Services,
-        loss: HeaderLoss,
-        heard: PerStation<NodeId>,
+        view: StationView,
+        progress: ClaimProgress,
     ) {
-        let (now, confirmed_loss) = (services.context.now, archive.get_header_loss().max(loss));
-        let relayed = self.horizons.list_relayed(&heard);
-        if self.published_losses.replace((loss, confirmed_loss)) != Some((loss, confirmed_loss))
-            || (&self.published_heard, &self.published_relayed) != (&heard, &relayed)
-        {
-            (self.published_heard, self.published_relayed) = (heard, relayed);
+        let now = services.context.now;
+        if self.published_progress.as_ref() != Some(&progress) {
+            self.published_progress = Some(progress.clone());
             self.expedite_publication();
         }
         if !self.publication_timer.poll(now, self.interval_ms) {
             return;
         }
+        self.update_retired(archive, services);
         let retired_rounds = archive.list_retired_rounds(&services.context);
+        let Services { context, headers, inventory, .. } = services;
         let Some(holdings) =
-            services.headers.describe_holdings(services.inventory.held(), lists_retired(&retired_rounds), now)
+            headers.describe_holdings(inventory.held(), &self.retired, lists_retired(&retired_rounds), now)
         else {
             return self.expedite_publication();
         };
-        self.echoes.retain(|station, _| services.context.fleet().get_role(NodeId(*station as u16)).is_some());
-        let find_heard_set = |station: &NodeId| archive.counted_states().find_heard_set(*station).cloned();
+        self.echoes.retain(|station, _| context.fleet().get_role(NodeId(*station as u16)).is_some());
+        self.causality.record_signed(now);
+        let mut incarnations = self.causality.collect_known(holdings.copied_at);
+        incarnations.retain(|(station, _)| *station != view.id);
+        incarnations.push((view.id, view.incarnation));
+        let lacking_until = progress.lacks_history().then(|| headers.find_old_until(now)).max(progress.old_until);
         let state = StationState {
             signed_at: now,
             clock_lead_ms: services.clock.get_comparison().map(|comparison| comparison.difference_ms.max(0) as u64),
             lag_ms: now.abs_diff(holdings.copied_at),
             echoes: self.echoes.clone(),
             rules_digest: self.rules_digest,
-            loss: loss.into(),
-            confirmed_loss: confirmed_loss.into(),
-            has_unindexed_packs: archive.has_unindexed_packs(),
+            loss: progress.get_loss().into(),
+            confirmed_loss: progress.get_loss().into(),
+            has_unindexed_packs: view.has_unindexed_packs,
             connected_stations: self.connected_stations.clone(),
             recent: holdings.recent.to_encoded(),
             old: holdings.old.to_encoded(),
-            old_until: holdings.old_until,
+            old_until: holdings.old_until.max(lacking_until),
             retired_rounds,
             retired_item_count: archive.count_retired_items(),
             manifest_number: services.context.fleet().manifest_number,
-            heard_stations: self.published_heard.iter().map(|station| station.0.into()).collect(),
-            relayed_sets: self.published_relayed.iter().filter_map(find_heard_set).collect(),
+            heard_stations: view.others.iter().map(|station| station.id.0.into()).collect(),
+            named_stations: incarnations.iter().map(|(station, _)| station.0.into()).collect(),
+            incarnations: incarnations.iter().map(|(_, incarnation)| *incarnation).collect(),
+            progress: Some(progress),
         };
         let body = state.encode_to_vec();
         let min_period_ms = (services.context.cycle_ms() / PERIOD_DIVISOR).clamp(MIN_PERIOD_MS, SMALL_STATE_PERIOD_MS);

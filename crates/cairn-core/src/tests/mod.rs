@@ -16,7 +16,6 @@ mod peer_input;
 mod placement;
 mod planner;
 mod prediction;
-mod previous_release;
 mod protocol;
 mod recovery;
 mod relay;

@@ -11,7 +11,7 @@ use cairn_core::Node;
 use cairn_store::Store;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 
@@ -162,6 +162,11 @@ fn register_status(registry: &mut Registry, status: &Status) {
     });
     for (name, help, value) in gauges.into_iter().chain(archive_gauges).chain(claim_gauges) {
         registry.register(name, help, ConstGauge::new(value as f64));
+    }
+    if let Some(claims) = &status.claims {
+        let unheard = Family::<[(&str, String); 1], Gauge>::default();
+        claims.unheard_stations.iter().for_each(|name| _ = unheard.get_or_create(&[("station", name.clone())]).set(1));
+        registry.register("station_unheard", "1 for each station that unheard_stations counts", unheard);
     }
     let archive_totals = status.archive.iter().map(|archive| {
         ("archive_damaged_objects", "Packs and indexes that were missing or damaged", archive.damaged_object_count)

@@ -66,10 +66,11 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
         max_unheard_stations: fleet.max_unheard_stations,
     };
     let has_stopped_claims = claims.unheard_stations.len() > claims.max_unheard_stations
-        && status.complete_through.is_some_and(|through| through < now - CLOCK_TOLERANCE_MS);
+        && status.complete_through.unwrap_or(status.started_at).abs_diff(now) > CLOCK_TOLERANCE_MS as u64;
     let claim_warning = format!(
         "this station's claims have stopped, so robots' checks fail: it has no current state of {}, and \
-         max_unheard_stations is {}",
+         max_unheard_stations is {}. A station that has lost its disk or is revoked stays unheard while any other is silent. \
+         Reconnect or revoke each silent station, or run `cairn fleet set-max-unheard-stations`",
         claims.unheard_stations.join(", "),
         claims.max_unheard_stations
     );
@@ -88,6 +89,11 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
         (status.is_catching_up, "this station is catching up, and may lack observations; see missing_count"),
         (!awaited_names.is_empty(), comparison_warning.as_str()),
         (has_stopped_claims, claim_warning.as_str()),
+        (
+            status.awaits_admission,
+            "this station signs no receipts until more of the others know of its enrolment; run `cairn fleet publish`, and \
+             reconnect or revoke those in claims.unheard_stations",
+        ),
         (status.is_full, "storage is full, and new data is refused"),
         (status.is_full && status.at_risk_count > 0, risk_warning.as_str()),
         (!status.lost.is_empty(), "the only known copy of an unsaved observation was corrupt; see lost"),

@@ -113,8 +113,12 @@ impl Store {
     }
 
     pub(super) fn write_interim_state(&self, state: InterimState) -> Result<()> {
-        let (entries, (sender, receiver)) =
-            (vec![(INTERIM_ENTRY_KEY.into(), Some(state.encode_to_vec().into()))], mpsc::channel());
+        self.write_entry(INTERIM_ENTRY_KEY, state.encode_to_vec())
+    }
+
+    /// Returns once the entry is durable.
+    pub(crate) fn write_entry(&self, key: &'static [u8], value: Vec<u8>) -> Result<()> {
+        let (entries, (sender, receiver)) = (vec![(key.into(), Some(value.into()))], mpsc::channel());
         self.commit_transaction(Transaction { entries, ..Default::default() }, move |result| drop(sender.send(result)));
         receiver.recv().map_err(io::Error::other)?
     }

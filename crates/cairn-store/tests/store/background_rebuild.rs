@@ -11,7 +11,7 @@ use cairn_model::envelope::Envelope;
 use cairn_model::grid::Position;
 use cairn_model::item::CHUNK_BYTES;
 use cairn_model::observation::{Header, Metadata};
-use cairn_model::storage::{RestoredState, RetiredStream, Transaction, get_allocated_bytes};
+use cairn_model::storage::{RESTORED_KEY, RestoredState, RetiredStream, Transaction, get_allocated_bytes};
 use cairn_model::transfer::TransferClass::Archive;
 use cairn_store::{
     ArchiveBinding, BuiltPack, DurableStep, Extraction, IndexBuilder, ListingFilter, RebuildLimits, Store, StoreError,
@@ -255,6 +255,7 @@ fn run_rebuild(disk: &Disk, acknowledge: impl FnOnce()) -> Result<()> {
 
 fn check_recovery(disk: &Disk, has_acknowledged: bool, context: &str) {
     let (store, mut state) = finish_rebuild(disk);
+    state.entries.retain(|(key, _)| key != RESTORED_KEY);
     let (has_new_sample, has_new_entry) = (state.held.remove(create_alias(4)), state.entries[0].1 == "new");
     assert!(!has_acknowledged || has_new_sample && has_new_entry, "{context}");
     assert_eq!(state.held, create_set(0..3), "{context}");

@@ -272,6 +272,7 @@ impl<'a> SimulatedStore<'a> {
         RestoredState {
             lost: Vec::new(),
             is_rebuilding: false,
+            has_damage: false,
             held: items().map(|item| item.alias).filter(is_live).collect(),
             custody: self.custody.iter().map(|index| self.get_item(index).alias).filter(is_live).collect(),
             retired_item_count: self.retired.count_items(),

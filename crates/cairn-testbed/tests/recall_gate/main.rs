@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 
 use cairn_testbed::check::Promise;
 use cairn_testbed::generate::{GenerateOptions, generate_scenario};
+use cairn_testbed::run::Answer;
+use cairn_testbed::scenario::Scenario;
 use cairn_testbed::simulator::{SimulationOptions, simulate_scenario};
 use clap::{CommandFactory, FromArgMatches};
 use indexmap::IndexMap;
@@ -13,6 +15,7 @@ use serde::Deserialize;
 
 const ROBOT_COUNT: usize = 32;
 const HOURS: f64 = 14.0;
+const CLAIM_AGE_HOURS: f64 = 3.0;
 const WARMUP_SHARE: f64 = 0.3;
 const FIGURE_KEYS: [&str; 3] = ["entry_recall", "cleared_share", "saved_share"];
 
@@ -28,6 +31,9 @@ struct Workload {
     /// The workload shows a known issue of the README, which breaks promise 5.
     #[serde(default)]
     may_be_late: bool,
+    /// For a workload whose claims are too old to clear any entry: nine entries in ten of the last
+    /// [`CLAIM_AGE_HOURS`] have a claim that is at most this old.
+    max_claim_age_s: Option<f64>,
 }
 
 fn list_options(workloads: &IndexMap<String, Workload>, name: &str) -> Vec<String> {
@@ -53,18 +59,36 @@ fn scale_options(mut options: GenerateOptions) -> GenerateOptions {
     options
 }
 
+/// See [`Workload::max_claim_age_s`].
+fn compute_claim_age_s(scenario: &Scenario, answers: &[Answer]) -> f64 {
+    let find_age_s = |answer: &Answer| {
+        let entry_s = scenario.visits[answer.visit as usize].entry_s?;
+        let through_s = answer.completeness.first().map_or(f64::NEG_INFINITY, |claim| claim.through_s);
+        (entry_s >= (HOURS - CLAIM_AGE_HOURS) * 3600.0).then_some(entry_s - through_s)
+    };
+    let mut ages_s = Vec::from_iter(answers.iter().filter_map(find_age_s));
+    ages_s.sort_by(f64::total_cmp);
+    ages_s[(ages_s.len() * 9).div_ceil(10) - 1]
+}
+
 fn check_workload(name: &str, arguments: &[String], workload: &Workload) -> Result<(), Failed> {
     let matches = GenerateOptions::command().args_override_self(true).try_get_matches_from(arguments)?;
     let scenario = generate_scenario(&scale_options(GenerateOptions::from_arg_matches(&matches)?))?;
     // The workloads run side by side, and one thread uses the least CPU time.
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
-    let report = pool.install(|| simulate_scenario(&scenario, &SimulationOptions::default()))?.report;
+    let simulation = pool.install(|| simulate_scenario(&scenario, &SimulationOptions::default()))?;
+    let report = simulation.report;
     let figures = FIGURE_KEYS.map(|key| report.get_figure(key).unwrap_or_default());
     println!("{name}: {:.3?}", BTreeMap::from_iter(FIGURE_KEYS.into_iter().zip(figures)));
     let shortfalls =
         FIGURE_KEYS.into_iter().zip(figures).zip(workload.floors).filter(|((_, figure), floor)| figure < floor);
     let mut problems: Vec<_> =
         shortfalls.map(|((key, figure), floor)| format!("{key} {figure:.4} is below its floor {floor}")).collect();
+    if let Some(max_age_s) = workload.max_claim_age_s {
+        let age_s = compute_claim_age_s(&scenario, &simulation.run.answers);
+        println!("{name}: claim age {age_s:.0} s");
+        problems.extend((age_s > max_age_s).then(|| format!("the claim age {age_s:.0} s exceeds {max_age_s} s")));
+    }
     let mut verdicts = report.verdicts;
     verdicts.promises.retain(|promise, _| !(workload.may_be_late && *promise == Promise::TwoCycles));
     if !verdicts.is_valid() {

@@ -82,14 +82,14 @@ struct Check {
 struct Checks(Vec<Check>);
 
 impl Checks {
-    /// Asserts that no claim omits a hazard that was saved more than `delay_s` before its `through`.
-    fn simulate(scenario: &Scenario, delay_s: f64) -> Self {
+    /// Asserts that no claim omits a hazard that was saved before its `through`.
+    fn simulate(scenario: &Scenario) -> Self {
         let run = simulate_scenario(scenario, &SimulationOptions::default()).unwrap().run;
         let check_answer = |answer: &Answer| {
             let entry_s = scenario.visits[answer.visit as usize].entry_s.unwrap();
             let Some(claim) = answer.completeness.first() else { return Check { entry_s, age_s: FOREVER } };
             for (index, (observation, outcome)) in (0..).zip(scenario.observations.iter().zip(&run.outcomes)) {
-                let is_saved = outcome.saved.to_seconds() < claim.through_s - delay_s;
+                let is_saved = outcome.saved.to_seconds() < claim.through_s;
                 let is_listed = answer.observations.contains(&index) || answer.headers.contains(&index);
                 assert!(
                     is_listed || !is_saved || observation.time_s <= claim.since_s,
@@ -114,7 +114,7 @@ impl Checks {
 #[test]
 fn station_that_is_cut_off_for_just_over_an_hour_claims_nothing_later() {
     let scenario = build_fleet(3, &list_ring_links(3), 8000.0);
-    let checks = Checks::simulate(&cut_link(cut_link(scenario, 2, 0, 2000.0..5900.0), 2, 1, 2000.0..5900.0), 0.0);
+    let checks = Checks::simulate(&cut_link(cut_link(scenario, 2, 0, 2000.0..5900.0), 2, 1, 2000.0..5900.0));
     checks.assert_results(1000.0..3100.0, true);
     checks.assert_results(3250.0..6300.0, false);
     checks.assert_results(7000.0..FOREVER, true);
@@ -128,22 +128,36 @@ fn returning_station_fetches_old_headers_ahead_of_their_payloads() {
     scenario.observations.iter_mut().for_each(|observation| observation.size_bytes = 3_000_000);
     scenario.contacts.iter_mut().filter(|it| it.node_b == get_station(2)).for_each(|it| it.rate_ab_bps = 100_000);
     scenario.visits.retain(|visit| visit.entry_s > Some(49_000.0));
-    let checks = Checks::simulate(&cut_link(scenario, 1, 2, 60.0..52_000.0), 0.0);
+    let checks = Checks::simulate(&cut_link(scenario, 1, 2, 60.0..52_000.0));
     checks.assert_results(0.0..52_000.0, false);
     checks.assert_results(53_500.0..FOREVER, true);
 }
 
+/// Each of the two remedies resumes the claims from `remedy_s` on: a higher limit, and the revocation of `dead`.
+fn check_remedies(scenario: &Scenario, dead: NodeId, remedy_s: f64) {
+    let mut tolerant = scenario.clone();
+    tolerant.settings.max_unheard_stations = 2;
+    for scenario in [tolerant, add_fault(scenario.clone(), dead, remedy_s..FOREVER, FaultKind::Revoke)] {
+        Checks::simulate(&scenario).assert_results(remedy_s + 1.5 * CYCLE_S..FOREVER, true);
+    }
+}
+
 #[test]
-fn ring_with_a_dead_station_claims_through_restarts_and_a_wipe() {
+fn ring_with_a_dead_station_claims_through_restarts_until_a_wipe() {
     let mut scenario =
         add_fault(build_fleet(6, &list_ring_links(6), 9000.0), get_station(2), 900.0..FOREVER, FaultKind::Kill);
     for (station, start_s) in [(0, 1500.0), (1, 2100.0), (3, 2700.0), (4, 3300.0), (5, 3900.0)] {
         scenario = add_fault(scenario, get_station(station), start_s..start_s + 60.0, FaultKind::Kill);
     }
-    scenario = add_fault(scenario, get_station(5), 5700.0..5760.0, FaultKind::Wipe);
-    let checks = Checks::simulate(&add_fault(scenario, get_station(3), 7000.0..FOREVER, FaultKind::Kill), 0.0);
+    let checks = Checks::simulate(&add_fault(scenario.clone(), get_station(3), 7000.0..FOREVER, FaultKind::Kill));
     checks.assert_results(1000.0..7500.0, true);
     checks.assert_results(8250.0..FOREVER, false);
+
+    scenario = add_fault(scenario, get_station(5), 5700.0..5760.0, FaultKind::Wipe);
+    let checks = Checks::simulate(&scenario);
+    checks.assert_results(1000.0..6500.0, true);
+    checks.assert_results(6950.0..FOREVER, false);
+    check_remedies(&scenario, get_station(2), 7000.0);
 }
 
 #[test]
@@ -162,7 +176,7 @@ fn stations_that_have_lost_their_disks_do_not_confirm_each_other() {
             scenario = add_fault(scenario, node, 2000.0..return_s, FaultKind::Wipe);
         }
         scenario = add_fault(scenario, SCOUT, 2000.0..return_s, FaultKind::Kill);
-        let checks = Checks::simulate(&scenario, 0.0);
+        let checks = Checks::simulate(&scenario);
         checks.assert_results(return_s + STEP_S..5000.0, false);
         checks.assert_results(6500.0..FOREVER, true);
     }
@@ -190,7 +204,7 @@ fn wiped_station_is_not_repaired_by_one_that_was_cut_off_while_the_other_holder_
         if let Some((station, start_s)) = restarted_station {
             scenario = add_fault(scenario, get_station(station), start_s..start_s + 60.0, FaultKind::Kill);
         }
-        let checks = Checks::simulate(&scenario, 0.0);
+        let checks = Checks::simulate(&scenario);
         checks.assert_results(3000.0..7000.0, false);
         checks.assert_results(8000.0..FOREVER, true);
     }
@@ -201,7 +215,7 @@ fn wiped_station_is_not_repaired_by_one_that_was_cut_off_just_after_the_first_st
     for (late_station, delay_s) in [(0, 2.5), (1, 0.1), (1, 1.5), (1, 3.5), (2, 1.5), (2, 3.5)] {
         let scenario = build_fleet(3, &list_ring_links(3), 4500.0);
         let scenario = add_fault(scenario, get_station(late_station), 0.0..200.0, FaultKind::Kill);
-        Checks::simulate(&add_lost_pair(scenario, 200.0 + delay_s), 0.0).assert_results(3000.0..FOREVER, false);
+        Checks::simulate(&add_lost_pair(scenario, 200.0 + delay_s)).assert_results(3000.0..FOREVER, false);
     }
 }
 
@@ -215,7 +229,7 @@ fn wiped_station_is_not_repaired_by_one_that_heard_the_return_of_the_other_holde
     }
     scenario = add_fault(scenario, get_station(0), 1400.0..1895.0, FaultKind::Kill);
     scenario = add_fault(cut_link(scenario, 0, 1, 1400.0..2100.0), ferry, 2100.0..3100.0, FaultKind::Kill);
-    Checks::simulate(&add_lost_pair(scenario, 0.0), 2.0 * CYCLE_S).assert_results(4500.0..FOREVER, false);
+    Checks::simulate(&add_lost_pair(scenario, 0.0)).assert_results(4500.0..FOREVER, false);
 }
 
 /// Only a satellite that then fails knows what the two saved last. Another has an earlier state of the first station.
@@ -236,7 +250,7 @@ fn wiped_station_is_not_repaired_by_an_earlier_state_whose_horizon_reaches_its_s
     for node in [get_station(1), SATELLITE, ROVER] {
         scenario = add_fault(scenario, node, 2700.0..2740.0, FaultKind::Wipe);
     }
-    let checks = Checks::simulate(&scenario, 2.0 * CYCLE_S);
+    let checks = Checks::simulate(&scenario);
     checks.assert_results(2000.0..2700.0, true);
     checks.assert_results(4400.0..FOREVER, false);
 }
@@ -248,26 +262,80 @@ fn second_wipe_does_not_forget_the_pair_that_ran_during_a_cut() {
     scenario = add_fault(scenario, get_station(0), 3000.0..FOREVER, FaultKind::Kill);
     scenario = add_fault(scenario, get_station(1), 3000.0..5000.0, FaultKind::Wipe);
     scenario = add_fault(scenario, get_station(3), 3300.0..3400.0, FaultKind::Wipe);
-    Checks::simulate(&scenario, 0.0).assert_results(3000.0..FOREVER, false);
+    Checks::simulate(&scenario).assert_results(3000.0..FOREVER, false);
 }
 
 #[test]
-fn station_that_was_down_while_another_died_claims_after_its_wipe() {
+fn station_that_was_down_while_another_died_claims_after_its_wipe_only_with_a_remedy() {
     for (dead_s, wiped_s) in [(1500.0, 2000.0), (2000.0, 1500.0)] {
         let mut scenario =
             add_fault(build_fleet(3, &list_ring_links(3), 6000.0), get_station(1), dead_s..FOREVER, FaultKind::Kill);
         scenario = add_fault(scenario, get_station(2), wiped_s..3000.0, FaultKind::Wipe);
         scenario = add_fault(scenario, get_station(0), 2500.0..2600.0, FaultKind::Kill);
-        Checks::simulate(&scenario, 0.0).assert_results(4000.0..FOREVER, true);
+        Checks::simulate(&scenario).assert_results(4000.0..FOREVER, false);
+        check_remedies(&scenario, get_station(1), 3100.0);
     }
 }
 
-/// Pins a limit, which journal/wiped-holder-escapes-claim.md proves: the last station sees one dead station and one wipe.
 #[test]
-#[should_panic(expected = "omits the hazard of 1")]
-fn claim_omits_what_a_dead_station_saved_during_a_return_that_only_a_wiped_one_saw() {
-    let scenario = add_fault(build_lost_pair(), get_station(0), 1000.0..1600.0, FaultKind::Kill);
-    Checks::simulate(&scenario, 0.0);
+fn claim_awaits_what_a_dead_station_saved_during_a_return_that_only_a_wiped_one_saw() {
+    let checks = Checks::simulate(&add_fault(build_lost_pair(), get_station(0), 1000.0..1600.0, FaultKind::Kill));
+    checks.assert_results(3000.0..7000.0, false);
+    checks.assert_results(8000.0..FOREVER, true);
+}
+
+#[test]
+fn revoked_station_stays_unheard_until_every_other_has_given_a_state() {
+    let mut scenario = cut_link(build_fleet(4, &[(0, 1), (1, 2), (2, 3)], 10_000.0), 1, 2, 1500.0..5000.0);
+    scenario = add_fault(scenario, get_station(0), 2500.0..FOREVER, FaultKind::Revoke);
+    // The settlement outlasts a restart, so a later death is again the only fault.
+    scenario = add_fault(scenario, get_station(1), 6500.0..FOREVER, FaultKind::Kill);
+    for station in [2, 3] {
+        scenario = add_fault(scenario, get_station(station), 7000.0..7060.0, FaultKind::Kill);
+    }
+    let checks = Checks::simulate(&scenario);
+    checks.assert_results(2750.0..5000.0, false);
+    checks.assert_results(6000.0..FOREVER, true);
+}
+
+/// Adds a station with links to `peers`, which is enrolled at `enrolled_s`.
+fn add_later_station(mut scenario: Scenario, peers: &[u16], enrolled_s: f64) -> (Scenario, NodeId) {
+    let station = NodeId(scenario.nodes.len() as u16);
+    scenario
+        .nodes
+        .push(NodeRow { name: format!("later-{}", station.0), ..scenario.nodes[get_station(0).index()].clone() });
+    let period = 0.0..scenario.settings.duration_s;
+    let links = peers.iter().map(|peer| build_contact(period.clone(), get_station(*peer), station, 2_000_000));
+    scenario.contacts.splice(..0, links);
+    (add_fault(scenario, station, 0.0..enrolled_s, FaultKind::Unenrolled), station)
+}
+
+#[test]
+fn station_that_is_enrolled_behind_a_cut_signs_nothing_until_the_others_know_of_it() {
+    let scenario = cut_link(build_fleet(3, &[(0, 1), (1, 2)], 7000.0), 0, 1, 1500.0..5000.0);
+    let (mut scenario, _) = add_later_station(scenario, &[0], 2000.0);
+    for station in [1, 2] {
+        scenario = add_fault(scenario, get_station(station), 1500.0..5000.0, FaultKind::LateManifest);
+    }
+    // Two disks hold these hazards, so only their release shows whether the second station has signed.
+    let outcomes = simulate_scenario(&scenario, &SimulationOptions::default()).unwrap().run.outcomes;
+    for (observation, outcome) in scenario.observations.iter().zip(outcomes) {
+        if (1600.0..5000.0).contains(&observation.time_s) {
+            assert!(outcome.saved.to_seconds() < 5000.0 && outcome.released.to_seconds() > 5000.0, "{outcome:?}");
+            assert!(outcome.released.to_seconds() < 5500.0, "{outcome:?}");
+        }
+    }
+}
+
+#[test]
+fn enrolments_beside_a_dead_station_stop_no_robot_whether_or_not_a_new_station_starts() {
+    let scenario =
+        add_fault(build_fleet(3, &list_ring_links(3), 6000.0), get_station(1), 900.0..FOREVER, FaultKind::Kill);
+    let (scenario, station) = add_later_station(scenario, &[0, 2], 2000.0);
+    for scenario in [add_fault(scenario.clone(), station, 0.0..FOREVER, FaultKind::Kill), scenario] {
+        Checks::simulate(&scenario).assert_results(1000.0..FOREVER, true);
+        Checks::simulate(&add_later_station(scenario, &[0], 2000.0).0).assert_results(1000.0..FOREVER, true);
+    }
 }
 
 #[test]
@@ -275,7 +343,7 @@ fn full_station_keeps_claiming() {
     let mut scenario = build_fleet(3, &list_ring_links(3), 5000.0);
     scenario.nodes[get_station(2).index()].storage_bytes = 20_000_000;
     scenario.observations.iter_mut().for_each(|observation| observation.size_bytes = 2_000_000);
-    Checks::simulate(&scenario, 0.0).assert_results(1000.0..FOREVER, true);
+    Checks::simulate(&scenario).assert_results(1000.0..FOREVER, true);
 }
 
 #[test]
@@ -284,17 +352,17 @@ fn satellite_that_restarts_between_its_passes_repeats_its_claim() {
     for start_s in (0..8).map(|cycle| f64::from(cycle) * CYCLE_S + 95.0) {
         scenario = add_fault(scenario, SATELLITE, start_s..start_s + 200.0, FaultKind::Kill);
     }
-    Checks::simulate(&scenario, 0.0).assert_results(1000.0..FOREVER, true);
+    Checks::simulate(&scenario).assert_results(1000.0..FOREVER, true);
 }
 
 /// `scenario` has four stations. They get a satellite that meets them all, until it fails.
 fn check_claims_through_satellite(mut scenario: Scenario) {
     let ferry = add_ferry(&mut scenario);
     (0..4).for_each(|index| add_passes(&mut scenario, ferry, get_station(3 - index), 140.0 * f64::from(index)));
-    let checks = Checks::simulate(&add_fault(scenario, ferry, 8000.0..FOREVER, FaultKind::Kill), 2.0 * CYCLE_S);
+    let checks = Checks::simulate(&add_fault(scenario, ferry, 8000.0..FOREVER, FaultKind::Kill));
     checks.assert_results(3000.0..8000.0, true);
-    // The rover's claim is then as recent as one from a connected station.
-    assert!(checks.0.iter().all(|check| !(3000.0..8000.0).contains(&check.entry_s) || check.age_s < 1.5 * CYCLE_S));
+    // The states' time on the satellite shows in the age of the claims.
+    assert!(checks.0.iter().any(|check| (3000.0..8000.0).contains(&check.entry_s) && check.age_s > 1.5 * CYCLE_S));
     checks.assert_results(10_000.0..FOREVER, false);
 }
 
@@ -315,7 +383,7 @@ fn wrong_clock_of_a_station_neither_stops_claims_nor_prolongs_them() {
         let mut scenario =
             add_fault(build_fleet(4, &list_ring_links(4), 7000.0), get_station(2), 900.0..FOREVER, FaultKind::Kill);
         scenario = add_fault(scenario, get_station(1), 0.0..FOREVER, FaultKind::ClockSkew { offset_s });
-        let checks = Checks::simulate(&cut_link(scenario, 0, 1, 4000.0..FOREVER), 0.0);
+        let checks = Checks::simulate(&cut_link(scenario, 0, 1, 4000.0..FOREVER));
         checks.assert_results(1000.0..4500.0, true);
         checks.assert_results(5250.0..FOREVER, false);
     }
@@ -338,7 +406,7 @@ fn claims_cover_the_saved_hazards_under_random_cuts_and_one_lost_disk() {
                 _ => scenario,
             };
         }
-        Checks::simulate(&scenario, 0.0).assert_results(8200.0..FOREVER, true);
+        Checks::simulate(&scenario).assert_results(8200.0..FOREVER, true);
     }
 }
 
@@ -371,26 +439,31 @@ fn claims_cover_the_saved_hazards_if_a_partition_hides_a_death_and_a_wipe() {
         let period = start_s..start_s + rng.random_range(1.0..600.0);
         scenario = add_fault(scenario, get_station(wiped), period, FaultKind::Wipe);
         let (restarted, start_s) = (rng.random_range(side_count..station_count), rng.random_range(1600.0..5000.0));
-        Checks::simulate(&add_fault(scenario, get_station(restarted), start_s..start_s + 30.0, FaultKind::Kill), 0.0);
+        Checks::simulate(&add_fault(scenario, get_station(restarted), start_s..start_s + 30.0, FaultKind::Kill));
     }
 }
 
 #[test]
-fn claims_resume_after_any_restarts_and_wipes_that_follow_a_death() {
+fn claims_resume_after_any_restarts_that_follow_a_death_and_after_wipes_with_a_remedy() {
     for mut rng in iter_rngs(6) {
         let (mut scenario, station_count, _) = build_random_fleet(&mut rng);
         let dead = rng.random_range(1..station_count - 1);
         scenario = add_fault(scenario, get_station(dead), 1000.0..FOREVER, FaultKind::Kill);
         let running = Vec::from_iter((0..station_count).filter(|index| *index != dead));
-        // A repair lasts a cycle before it can repair another station.
+        let mut restarted = scenario.clone();
         for (start_s, kind) in
             [(1060.0, FaultKind::Wipe), (1900.0, FaultKind::Kill), (3500.0, FaultKind::Wipe), (4300.0, FaultKind::Kill)]
         {
             let (station, start_s) =
                 (running[rng.random_range(0..running.len())], start_s + rng.random_range(0.0..400.0));
-            scenario = add_fault(scenario, get_station(station), start_s..start_s + rng.random_range(1.0..300.0), kind);
+            let period = start_s..start_s + rng.random_range(1.0..300.0);
+            restarted = add_fault(restarted, get_station(station), period.clone(), FaultKind::Kill);
+            scenario = add_fault(scenario, get_station(station), period, kind);
         }
-        Checks::simulate(&scenario, 0.0).assert_results(6300.0..FOREVER, true);
+        Checks::simulate(&restarted).assert_results(6300.0..FOREVER, true);
+        Checks::simulate(&scenario).assert_results(3000.0..FOREVER, false);
+        let revoked = add_fault(scenario, get_station(dead), 5400.0..FOREVER, FaultKind::Revoke);
+        Checks::simulate(&revoked).assert_results(6300.0..FOREVER, true);
     }
 }
 
@@ -417,7 +490,7 @@ fn late_state_of_a_station_whose_clock_is_ahead_does_not_count_as_recent() {
 fn survivor_of_two_stations_claims_again_after_its_clock_has_stepped_back() {
     let mut scenario = add_fault(build_fleet(2, &[(0, 1)], 6000.0), get_station(0), 1500.0..FOREVER, FaultKind::Kill);
     scenario = add_fault(scenario, get_station(1), 2000.0..2200.0, FaultKind::ClockSkew { offset_s: 300.0 });
-    Checks::simulate(&scenario, 0.0).assert_results(1000.0..FOREVER, true);
+    Checks::simulate(&scenario).assert_results(1000.0..FOREVER, true);
 }
 
 /// The last station is full, and down during `downtime`.

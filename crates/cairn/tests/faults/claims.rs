@@ -61,6 +61,67 @@ async fn wait_for_unheard(station: Node<'_>, expected: &[&str]) {
     station.wait_for_status(&description, |status| status.claims.as_ref().unwrap().unheard_stations == expected).await;
 }
 
+async fn publish_change(fleet: &Fleet, station: Node<'_>, arguments: &[&str]) {
+    for arguments in [arguments, &["publish"]] {
+        let mut command = tokio::process::Command::new(EXECUTABLE);
+        command.arg("fleet").args(arguments).env("CAIRN_FLEET", fleet.0.get_state_directory().join("fleet"));
+        let output =
+            command.env("CAIRN_URL", station.get_url()).env("CAIRN_TOKEN", station.get_token()).output().await.unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+}
+
+/// Returns a fleet whose rover has a claim with the returned hazards, and whose first station has then died.
+async fn start_fleet_with_a_dead_station() -> (Fleet, Vec<String>) {
+    let fleet = Fleet::start(build_separated_robots(3)).await;
+    let [scout, rover, _, dead, second, last] = fleet.get_nodes();
+    rover.declare_intent().await;
+    let ids = scout.put_captures(0..3).await;
+    for station in [second, last] {
+        station.wait_until_stored(&ids).await;
+        wait_for_new_claim(&fleet, station, &ids).await;
+    }
+    dead.kill();
+    wait_for_new_claim(&fleet, rover, &ids).await;
+    (fleet, ids)
+}
+
+async fn repair_station(station: Node<'_>, options: &[&str]) {
+    station.stop().await.unwrap();
+    let mut command = tokio::process::Command::new(EXECUTABLE);
+    let output = command.arg("repair").arg(station.get_bundle_directory()).args(options).output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    station.start().await.unwrap();
+}
+
+#[tokio::test]
+async fn wipe_or_restore_beside_a_dead_station_stops_the_claims_until_its_revocation() {
+    for is_wipe in [true, false] {
+        let (fleet, ids) = start_fleet_with_a_dead_station().await;
+        let [_, rover, _, _, second, last] = fleet.get_nodes();
+        if is_wipe {
+            last.kill();
+            restart_after_loss(last, DataLoss::Wipe).await;
+        } else {
+            repair_station(last, &[]).await;
+        }
+        assert_no_claim(rover, fleet.get_time()).await;
+        let names_remedy = |warning: &String| warning.contains("station-0, station-2") && warning.contains("revoke");
+        last.wait_for_status("names the stations and the remedy", |it| it.warnings.iter().any(names_remedy)).await;
+        let cutoff = fleet.get_time().to_string();
+        publish_change(&fleet, second, &["revoke", "station-0", "--cutoff", &cutoff, "--force"]).await;
+        wait_for_new_claim(&fleet, rover, &ids).await;
+    }
+}
+
+#[tokio::test]
+async fn index_that_is_rebuilt_whole_beside_a_dead_station_stops_no_claim() {
+    let (fleet, ids) = start_fleet_with_a_dead_station().await;
+    let [_, rover, _, _, _, last] = fleet.get_nodes();
+    repair_station(last, &["--rebuild-index"]).await;
+    wait_for_new_claim(&fleet, rover, &ids).await;
+}
+
 #[tokio::test]
 async fn ring_with_a_dead_station_claims_until_a_second_dies_and_again_with_a_higher_limit() {
     let mut scenario = build_separated_robots(6);
@@ -79,7 +140,7 @@ async fn ring_with_a_dead_station_claims_until_a_second_dies_and_again_with_a_hi
         wait_for_new_claim(&fleet, rover, &ids).await;
     }
     last.kill();
-    restart_after_loss(last, DataLoss::Wipe).await;
+    last.start().await.unwrap();
     ids.extend(scout.put_captures(3..5).await);
     second.wait_until_stored(&ids).await;
     let coverage = &wait_for_new_claim(&fleet, rover, &ids).await.coverage[KIND];
@@ -97,13 +158,7 @@ async fn ring_with_a_dead_station_claims_until_a_second_dies_and_again_with_a_hi
     };
     wait_until("the metrics have two unheard stations and a limit of one", has_metrics).await;
 
-    for arguments in [&["set-max-unheard-stations", "2"][..], &["publish"]] {
-        let mut command = tokio::process::Command::new(EXECUTABLE);
-        command.arg("fleet").args(arguments).env("CAIRN_FLEET", fleet.0.get_state_directory().join("fleet"));
-        let output =
-            command.env("CAIRN_URL", first.get_url()).env("CAIRN_TOKEN", first.get_token()).output().await.unwrap();
-        assert!(output.status.success(), "{output:?}");
-    }
+    publish_change(&fleet, first, &["set-max-unheard-stations", "2"]).await;
     let coverage = &wait_for_new_claim(&fleet, rover, &ids).await.coverage[KIND];
     assert_eq!(coverage.unheard_stations, Some(vec!["station-2".into(), "station-3".into()]));
 }

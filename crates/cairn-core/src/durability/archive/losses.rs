@@ -3,26 +3,117 @@
 //! A new disk counts as a loss, because it cannot tell a first start from a wipe whose witnesses are all unreachable.
 
 use cairn_model::alias::AliasSet;
-use cairn_model::claim::PeerSummary;
+use cairn_model::claim::{Incarnations, PeerSummary};
 use cairn_model::fleet::{NodeId, Role};
 
-use super::header_loss::{HeaderLoss, HeaderRepair};
-use super::{Archive, ArchiveChange, CountedStates, HeardSet, StateScope};
+use super::{
+    Archive, ArchiveChange, ArchiveView, ClaimProgress, CountedStates, HeaderLoss, RestoredArchive, StateScope,
+};
 use crate::context::Context;
 
 impl Archive {
-    pub(super) fn find_loss_id(&self) -> Option<u64> {
-        self.incarnations.get_record().history.as_ref().filter(|it| it.is_recovering).map(|history| history.loss_id)
+    fn record_header_loss(&mut self) {
+        self.progress.stored.current.record_loss();
+        self.counted_states = CountedStates::default();
+        self.changes.push(ArchiveChange::CommitNeeded);
     }
 
-    /// Returns whether the station has yet to recover payloads after a loss.
-    pub fn is_recovering(&self) -> bool {
-        self.find_loss_id().is_some()
+    /// Decides at a start whether the station has lost headers. `dropped_item_count`: it held this many observations in an
+    /// index whose rebuild has dropped the retired streams, or is unfinished.
+    pub(super) fn check_restored_headers(
+        &mut self,
+        view: &ArchiveView,
+        restored: &RestoredArchive,
+        dropped_item_count: Option<u64>,
+    ) {
+        // Until it has the payloads again, a station that was repaired has some headers only in its table.
+        let had_payloads =
+            self.progress.stored.repair_digest.is_none() && self.progress.stored.current.get_loss() == HeaderLoss::None;
+        if restored.has_new_header_table {
+            self.progress.stored.current.reopen_revocations();
+            self.counted_states = CountedStates::default();
+        }
+        if dropped_item_count.is_some() || (restored.has_new_header_table && !had_payloads) {
+            self.record_header_loss();
+            let item_count = dropped_item_count.filter(|item_count| had_payloads && *item_count > 0);
+            self.progress.stored.rebuilt_item_count = self.progress.stored.rebuilt_item_count.or(item_count);
+        }
+        if !restored.is_rebuilding
+            && let Some(item_count) = self.progress.stored.rebuilt_item_count.take()
+            && !restored.has_damage
+            && view.held.len() + restored.retired_item_count >= item_count
+        {
+            self.progress.stored.current.set_loss(HeaderLoss::None);
+            self.progress.stored.repair_digest = None;
+        }
+        if restored.may_be_backup {
+            self.record_header_loss();
+            self.progress.stored.rebuilt_item_count = None;
+        }
     }
 
-    pub fn get_header_loss(&self) -> HeaderLoss {
-        let Some(loss_id) = self.find_loss_id() else { return HeaderLoss::None };
-        self.header_repair.filter(|repair| repair.loss_id == loss_id).map_or(HeaderLoss::All, |it| it.remaining())
+    /// Reopens a repair if the rules have changed before the payloads are back: the new ones may need other headers.
+    pub fn check_repair(&mut self, rules_digest: u64) {
+        let rules_digest = rules_digest as u32;
+        if self.progress.stored.repair_digest.is_some_and(|digest| digest != rules_digest) {
+            self.record_header_loss();
+        }
+        let is_pending = self.progress.stored.current.get_loss() != HeaderLoss::None
+            || (self.progress.stored.repair_digest.is_some() && self.incarnations().is_recovering());
+        self.progress.stored.repair_digest = is_pending.then_some(rules_digest);
+    }
+
+    /// Takes the first sign of a wipe or a rollback since the start for a loss of headers.
+    pub(super) fn check_rollback(&mut self) {
+        if self.incarnations.is_rolled_back() && !std::mem::replace(&mut self.progress.has_recorded_rollback, true) {
+            self.record_header_loss();
+        }
+    }
+
+    pub fn incarnations(&self) -> &Incarnations {
+        self.incarnations.get_record()
+    }
+
+    /// Returns whether the station may sign receipts.
+    pub fn is_admitted(&self, context: &Context) -> bool {
+        !context.fleet().later_stations.contains(&context.id()) || self.incarnations().is_admitted()
+    }
+
+    pub fn record_admission(&mut self) {
+        self.incarnations.record_admission();
+    }
+
+    pub fn claim_progress(&self) -> &ClaimProgress {
+        &self.progress.stored.current
+    }
+
+    /// Returns whether the disk says that the later `station` has run.
+    pub fn has_stored_start(&self, station: NodeId) -> bool {
+        self.progress.durable.has_started(station)
+    }
+
+    /// Lets `change` advance [`Self::claim_progress`], and stores the result.
+    pub fn update_progress(&mut self, change: impl FnOnce(&mut ClaimProgress)) {
+        let previous = self.progress.stored.current.clone();
+        change(&mut self.progress.stored.current);
+        if self.progress.stored.current != previous {
+            self.changes.push(ArchiveChange::CommitNeeded);
+        }
+    }
+
+    /// Settles the revocations on a disk of release 0.5.0, if that has counted a state of each other station under them.
+    pub fn migrate_revocations(&mut self, context: &Context, rules_digest: u64) {
+        let fleet = context.fleet();
+        let is_counted =
+            |station| self.counted_states.find_scope(station).is_some_and(|it| it.rules_digest == rules_digest);
+        if self.progress.is_migrated
+            && self.progress.stored.current.get_loss() == HeaderLoss::None
+            && fleet.iter_role(Role::Station).all(|station| station == context.id() || is_counted(station))
+        {
+            for (station, number) in fleet.iter_revoked_stations() {
+                self.progress.stored.current.settle_revocation(station, number, HeaderLoss::None);
+            }
+        }
     }
 
     /// Returns whether this start has found payloads lost with the header table, and no transaction is durable yet. The
@@ -31,38 +122,17 @@ impl Archive {
         self.has_uncommitted_header_loss
     }
 
-    /// Returns whether a peer has revealed a wipe or a rollback since the last call.
-    pub fn poll_rollback(&mut self) -> bool {
-        std::mem::take(&mut self.has_new_rollback)
-    }
-
     pub fn has_unindexed_packs(&self) -> bool {
         self.has_unindexed_packs
-    }
-
-    /// Notes that the station lacks at most the headers of `remaining`.
-    pub fn limit_header_loss(&mut self, remaining: HeaderLoss) {
-        if let Some(loss_id) = self.find_loss_id().filter(|_| remaining < self.get_header_loss()) {
-            self.header_repair = Some(HeaderRepair { loss_id, remaining: remaining.into() });
-            self.changes.push(ArchiveChange::CommitNeeded);
-        }
     }
 
     pub fn counted_states(&self) -> &CountedStates {
         &self.counted_states
     }
 
-    /// Notes that the station has every header of a state, and therefore of the states whose sets that one relays.
-    pub fn record_counted_state(&mut self, heard_set: &HeardSet, scope: StateScope, relayed_sets: &[HeardSet]) {
-        let sets = relayed_sets.iter().map(|relayed| (relayed, None)).chain([(heard_set, Some(scope))]);
-        if sets.filter(|(set, scope)| self.counted_states.insert_state(set, *scope)).count() > 0 {
-            self.changes.push(ArchiveChange::CommitNeeded);
-        }
-    }
-
-    /// See [`CountedStates::join_stations`].
-    pub fn record_heard_stations(&mut self, stations: &[NodeId]) {
-        if self.counted_states.join_stations(stations) {
+    /// Notes that this station has every header of a state of `station`.
+    pub fn record_counted_state(&mut self, station: NodeId, scope: StateScope) {
+        if self.counted_states.insert_state(station, scope) {
             self.changes.push(ArchiveChange::CommitNeeded);
         }
     }
@@ -72,11 +142,6 @@ impl Archive {
         self.lost.insert_all(self.incarnations.get_lost());
         self.lost = self.lost.intersection(self.missing.get_awaited());
         self.lost.clone()
-    }
-
-    /// Returns [`Self::collect_lost`], and the other payloads that the station waits for.
-    pub fn awaited_payloads(&self) -> &AliasSet {
-        self.missing.get_awaited()
     }
 
     /// Returns those of `aliases` that retired streams hold, and whether that is all. If not, it schedules lookups.

@@ -386,3 +386,15 @@ fn a_list_beyond_the_size_limit_is_no_gap_for_a_reader_that_holds_its_payloads()
     assert!(!has_gap_for_held_list(aliases.select_first(1000)), "the control has a gap");
     assert!(!has_gap_for_held_list(aliases), "a station that holds every listed payload has a gap");
 }
+
+#[test]
+fn state_lists_headers_without_payloads_at_any_age_unless_their_stream_is_retired() {
+    let mut fleet = TestFleet::new();
+    let old = AliasSet::from_iter([age_pending_hole(&mut fleet)]);
+    let (recent, none) = (AliasSet::from_iter(send_holes(&mut fleet, 3, 2)), AliasSet::new());
+    let now = fleet.now;
+    let exchange = &mut fleet.get_node(STATION).exchange;
+    let holdings = exchange.describe_holdings(&none, &none, false, now).unwrap();
+    assert_eq!((&holdings.recent, &holdings.old), (&recent, &old));
+    assert_eq!(exchange.describe_holdings(&none, &recent, false, now).unwrap().recent, none);
+}

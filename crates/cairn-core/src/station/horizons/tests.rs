@@ -1,43 +1,62 @@
+//! The rules for old headers, which the [exploration](super::exploration) leaves out.
+
 use super::*;
 
 const OWN: NodeId = NodeId(0);
 const PEERS: [NodeId; 2] = [NodeId(1), NodeId(2)];
-const STARTED_AT: Timestamp = 1_000_000;
-const NOW: Timestamp = STARTED_AT + 10_000;
+const NOW: Timestamp = 1_000_000;
+const OLD_UNTIL: Timestamp = 5000;
+const LIMITS: HorizonLimits = HorizonLimits { now: NOW, grace_ms: 0, max_history_wait_ms: 1000, old_until: 0 };
+const OTHERS: [OtherStation; 2] = [create_station(PEERS[0]), create_station(PEERS[1])];
+const VIEW: StationView = StationView {
+    id: OWN,
+    incarnation: 7,
+    is_first_disk: false,
+    has_unindexed_packs: false,
+    max_unheard_count: 1,
+    others: &OTHERS,
+};
 
-/// Returns a state of `station`, which hears all others and covers its payloads until `lag_ms` ago.
-fn create_state(station: NodeId, lag_ms: i64) -> WaitingState {
-    let heard_set = HeardSet { station: station.0.into(), version: 1, heard_stations: vec![0, 1, 2] };
-    let scope = StateScope { signed_at: NOW, covered_at: NOW - lag_ms, ..StateScope::default() };
-    let horizon = Horizon { state_at: scope.covered_at, until: scope.covered_at };
-    WaitingState { scope, ..WaitingState::new(horizon, HeaderLoss::None, heard_set) }
+const fn create_station(id: NodeId) -> OtherStation {
+    OtherStation { id, is_later: false, is_admitted: true, is_first_disk: false, revocation_number: None }
 }
 
-fn create_horizons() -> Horizons {
-    let mut horizons = Horizons::new(STARTED_AT);
-    horizons.set_stations(&PEERS);
-    horizons
+/// Each of `states` is an author, its loss, and what this station lacks of its state. Returns `since` and the unheard stations.
+fn compute_claim(own_loss: HeaderLoss, states: &[(NodeId, HeaderLoss, HeaderLoss)]) -> Option<(Timestamp, Vec<u32>)> {
+    let (mut horizons, mut progress) = (Horizons::default(), ClaimProgress::default());
+    progress.set_loss(own_loss);
+    for (author, loss, lacking) in states {
+        let mut state = StateFacts {
+            horizon: Horizon { state_at: NOW, due_at: NOW },
+            incarnations: [OWN, PEERS[0], PEERS[1]].map(|station| (station, 7)).into_iter().collect(),
+            progress: ClaimProgress::default(),
+            has_unindexed_packs: false,
+            old_until: OLD_UNTIL,
+        };
+        state.progress.set_loss(*loss);
+        let state = Arc::new(state);
+        horizons.add_state(*author, &state, &mut progress);
+        horizons.count_state(*author, &state, *lacking);
+    }
+    horizons.review_progress(VIEW, &mut progress);
+    horizons.compute_bounds(VIEW, &progress, LIMITS).map(|bounds| (bounds.since, bounds.basis.unheard_stations))
 }
 
 #[test]
-fn state_counts_only_under_the_manifest_of_its_author_or_a_later_one() {
-    let limits = HorizonLimits { now: NOW, max_unheard_count: 1, grace_ms: 0, max_history_wait_ms: 0 };
-    let mut horizons = create_horizons();
-    horizons.add_state(PEERS[0], WaitingState { manifest_number: 8, ..create_state(PEERS[0], 0) }, NOW);
-    for (manifest_number, expected) in [(7, None), (8, Some(NOW))] {
-        horizons.count_states(|_| true, manifest_number, NOW);
-        assert_eq!(horizons.compute_bounds(OWN, HeaderLoss::None, limits).map(|bounds| bounds.through), expected);
+fn old_headers_make_their_holder_unheard_unless_that_stops_the_claims() {
+    let whole = (PEERS[1], HeaderLoss::None, HeaderLoss::None);
+    for (loss, lacking) in [(HeaderLoss::None, HeaderLoss::History), (HeaderLoss::History, HeaderLoss::None)] {
+        let shallow = (PEERS[0], loss, lacking);
+        assert_eq!(compute_claim(HeaderLoss::None, &[shallow, whole]), Some((UNLIMITED_SINCE, vec![1])));
+        assert_eq!(compute_claim(HeaderLoss::None, &[shallow]), Some((OLD_UNTIL, vec![2])));
     }
 }
 
-/// Such a partner hears the station only while it is repaired, so the repair would otherwise end and begin for ever.
 #[test]
-fn repair_lasts_beside_a_partner_whose_states_lag_behind_the_start() {
-    let mut horizons = create_horizons();
-    for (station, lag_ms, expected) in [(PEERS[0], 0, HeaderLoss::All), (PEERS[1], 60_000, HeaderLoss::None)] {
-        horizons.add_state(station, create_state(station, lag_ms), NOW);
-        horizons.count_states(|_| true, 0, NOW);
-        horizons.check_partners(OWN, false, &CountedStates::default(), |_| false, NOW);
-        assert_eq!(horizons.get_provisional_loss(), expected);
-    }
+fn wiped_station_lacks_history_until_it_has_the_old_headers_of_every_other() {
+    let whole = (PEERS[1], HeaderLoss::None, HeaderLoss::None);
+    let claim_beside = |lacking| compute_claim(HeaderLoss::All, &[(PEERS[0], HeaderLoss::None, lacking), whole]);
+    assert_eq!(compute_claim(HeaderLoss::All, &[whole]), None);
+    assert_eq!(claim_beside(HeaderLoss::History), Some((OLD_UNTIL, vec![])));
+    assert_eq!(claim_beside(HeaderLoss::None), Some((UNLIMITED_SINCE, vec![])));
 }

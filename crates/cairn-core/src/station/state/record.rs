@@ -5,9 +5,12 @@ use std::collections::BTreeMap;
 use cairn_model::Timestamp;
 use cairn_model::alias::EncodedAliasSet;
 use cairn_model::claim::PeerSummary;
+use cairn_model::fleet::NodeId;
 
-use crate::durability::archive::{HeaderLoss, HeardSet};
+use crate::durability::archive::{ClaimProgress, HeaderLoss};
+use crate::station::horizons::PerStation;
 
+/// Tag 17 is reserved.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct StationState {
     /// By the author's clock.
@@ -25,9 +28,9 @@ pub struct StationState {
     /// See [`crate::headers::HeaderExchange::compute_rules_digest`].
     #[prost(fixed64, tag = "4")]
     pub rules_digest: u64,
+    /// Release 0.5.0 reads this and `confirmed_loss` in place of `progress`.
     #[prost(enumeration = "HeaderLoss", tag = "5")]
     pub loss: i32,
-    /// See [`crate::station::horizons::Horizons::confirm_repairs`].
     #[prost(enumeration = "HeaderLoss", tag = "10")]
     pub confirmed_loss: i32,
     #[prost(bool, tag = "11")]
@@ -38,7 +41,7 @@ pub struct StationState {
     /// The headers and summaries within the retention, which the ordinary exchange supplies.
     #[prost(message, required, tag = "6")]
     pub recent: EncodedAliasSet,
-    /// The other payloads of live streams.
+    /// The other payloads and headers of streams that are not retired.
     #[prost(message, required, tag = "7")]
     pub old: EncodedAliasSet,
     /// No payload outside `recent` was captured later. `None` if there is none, in retired streams either.
@@ -52,10 +55,22 @@ pub struct StationState {
     /// The state counts only under this manifest or a later one, which lists every station that the author knows of.
     #[prost(uint64, tag = "15")]
     pub manifest_number: u64,
-    /// The other stations that the author hears. Those with a loss count, because they sign receipts too.
+    /// Every other station. Release 0.5.0 takes one that is missing for proof that the two have saved nothing together.
     #[prost(uint32, repeated, tag = "16")]
     pub heard_stations: Vec<u32>,
-    /// The sets that the author has of the stations that it does not hear, or that have a loss.
-    #[prost(message, repeated, tag = "17")]
-    pub relayed_sets: Vec<HeardSet>,
+    /// The author, and the stations whose incarnations it knew of before the time that the state covers.
+    #[prost(uint32, repeated, tag = "18")]
+    pub named_stations: Vec<u32>,
+    /// The low half of the incarnation of each of `named_stations`.
+    #[prost(fixed32, repeated, tag = "20")]
+    pub incarnations: Vec<u32>,
+    /// `None` from release 0.5.0.
+    #[prost(message, optional, tag = "19")]
+    pub progress: Option<ClaimProgress>,
+}
+
+impl StationState {
+    pub fn collect_incarnations(&self) -> PerStation<(NodeId, u32)> {
+        self.named_stations.iter().map(|index| NodeId(*index as u16)).zip(self.incarnations.iter().copied()).collect()
+    }
 }

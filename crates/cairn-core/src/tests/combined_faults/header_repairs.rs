@@ -31,7 +31,7 @@ fn set_unindexed_packs(station: &mut Harness, has_unindexed_packs: bool) {
 }
 
 #[test]
-fn station_is_not_repaired_without_a_lost_payload_that_only_a_silent_one_has_receipted() {
+fn station_that_has_lost_a_payload_with_its_table_is_repaired_only_by_all_the_others() {
     for is_holder_receipted in [false, true] {
         let [mut holder, mut station, mut third] = create_separated_stations();
         station.store_in_custody(0);
@@ -44,8 +44,10 @@ fn station_is_not_repaired_without_a_lost_payload_that_only_a_silent_one_has_rec
         for _ in 0..2 {
             station.restart_node();
             run_later_contact(&mut station, &mut third);
-            assert_eq!(is_repaired(&station), !is_holder_receipted, "is_holder_receipted {is_holder_receipted}");
+            assert!(!is_repaired(&station), "is_holder_receipted {is_holder_receipted}");
         }
+        run_later_contact(&mut station, &mut holder);
+        assert!(is_repaired(&station), "is_holder_receipted {is_holder_receipted}");
     }
 }
 

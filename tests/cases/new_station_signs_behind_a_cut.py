@@ -1,7 +1,7 @@
-"""Pins a limit of the claims, which journal/wiped-holder-escapes-claim.md proves.
+"""A claim covers every saved hazard, so a new station signs nothing while another could claim without knowing of it.
 
-station-1 is cut off. station-2 is then enrolled, and saves a thaw hole with station-0. Expected: station-1 claims on, as if station-0 were dead.
-Its answers name station-0 as unheard and state the old manifest. Once it is connected again, no later claim omits the hole."""
+station-1 is cut off. station-2 is then enrolled, and stores a thaw hole together with station-0. Expected: station-1 claims on, as if
+station-0 were dead, and the hole is not saved. Once station-1 is connected again, the hole is saved, and no later claim omits it."""
 
 from fleet_support import *
 
@@ -28,10 +28,10 @@ with Fleet(int(os.environ.get("BASE_PORT", 10560)), quotas, contacts, speed=20) 
     fleet.publish_manifest("station-0")
     require_setup(fleet.start_node("station-2"), "station-2 to start")
     hole_id = fleet.put_observation("robot-0")
-    require_setup(fleet.wait_until_saved("robot-0"), "a saved hole")
+    require_setup(fleet.wait_until(lambda: fleet.count_held("station-2", [hole_id]), 600), "the hole on station-2")
     answer = wait_for_claim(fleet.get_time() + 60)
     isolated = (
-        hole_id in list_ids(answer),
+        fleet.get_state("robot-0", hole_id) == "saved",
         answer["coverage"]["thaw_hole"]["unheard_stations"],
         answer["manifest_number"],
     )
@@ -39,8 +39,8 @@ with Fleet(int(os.environ.get("BASE_PORT", 10560)), quotas, contacts, speed=20) 
     require_setup(
         fleet.wait_until(lambda: fleet.query_area("station-1")["manifest_number"] > old_number, 600), "the manifest"
     )
-    is_listed = hole_id in list_ids(wait_for_claim(fleet.get_time()))
+    is_listed = fleet.wait_until_saved("robot-0") and hole_id in list_ids(wait_for_claim(fleet.get_time()))
 finish_case(
     isolated != (False, ["station-0"], old_number) or not is_listed,
-    f"while cut off (lists the hole, unheard stations, manifest): {isolated}; lists it afterwards: {is_listed}",
+    f"while cut off (saved, unheard stations, manifest): {isolated}; saved and listed afterwards: {is_listed}",
 )
