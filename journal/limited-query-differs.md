@@ -23,6 +23,11 @@ The tolerance is deleted from the comparison. All 192 seeds of each kind, 18,432
 
 A source claims the bytes of its most valuable items that fit in half of the limit. An item that no answer lists can lower that claim, by displacing a larger one, and so make room for another source. The pruner now selects such items while a claim can bind.
 
+## A held scan just before `since`
+
+A tester saw a satellite count up to four more known observations than a station with the same data. A summary's time is rounded up, so the exhaustive path took a held scan from the second before `since` for a missing one.
+It now leaves out such a summary if it has the payload, as the runs did. `rare_cases::a_held_scan_from_just_before_since_is_not_known_by_the_rounded_time_of_its_summary` shows it.
+
 ## Tests
 
 In cairn-node, `rare_cases::a_repeated_put_under_keys_of_another_level_is_one_observation`, `an_unlisted_entry_that_lowers_the_bytes_that_its_source_claims_makes_room_for_another_source`,

@@ -54,7 +54,11 @@ pub fn list_matching_summaries(
             summaries.push(summary);
         }
     })?;
-    Ok(summaries)
+    let mut matches = Vec::with_capacity(summaries.len());
+    for summary in summaries {
+        matches.extend((!store.has_payload_near_since(&summary, filter)?).then_some(summary));
+    }
+    Ok(matches)
 }
 
 /// Returns the id prefixes that those of `corrections` supersede which are effective at `now`.

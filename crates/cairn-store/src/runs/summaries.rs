@@ -25,6 +25,20 @@ fn list_partial_aliases(connection: &Connection) -> Result<AliasSet> {
     Ok(statement.query_map([], read_alias)?.collect::<rusqlite::Result<_>>()?)
 }
 
+/// Returns whether any alias of `id_prefix` has a whole payload that `filter` does not delete.
+fn has_payload(connection: &Connection, id_prefix: u64, filter: ScanFilter) -> Result<bool> {
+    Ok(find_whole_rows(connection, id_prefix)?.iter().any(|row| !filter.is_deleted(row.location.alias)))
+}
+
+impl Store {
+    /// Returns whether the store holds the payload of `summary`, and that may be older than `filter` allows. A summary's
+    /// time is rounded up to a second, so the payload's own time decides.
+    pub fn has_payload_near_since(&self, summary: &Summary, filter: ScanFilter) -> Result<bool> {
+        let is_ambiguous = filter.captured_since.is_some_and(|since| summary.captured_at.saturating_sub(1000) < since);
+        Ok(is_ambiguous && self.read_index(|connection| has_payload(connection, summary.id_prefix, filter))?)
+    }
+}
+
 /// The summaries come from a later snapshot, so that decoding them delays no read of `snapshot`.
 pub fn list_unheld_summaries(
     store: &Store,
@@ -57,9 +71,8 @@ pub fn list_unheld_summaries(
     })?;
     let mut unheld_summaries = Vec::with_capacity(summaries.len());
     for summary in summaries {
-        // The id may have another alias.
-        let rows = snapshot.run_read(|connection| find_whole_rows(connection, summary.id_prefix))?;
-        unheld_summaries.extend(rows.iter().all(|row| filter.is_deleted(row.location.alias)).then_some(summary));
+        let is_held = snapshot.run_read(|connection| has_payload(connection, summary.id_prefix, filter))?;
+        unheld_summaries.extend((!is_held).then_some(summary));
     }
     Ok(unheld_summaries)
 }

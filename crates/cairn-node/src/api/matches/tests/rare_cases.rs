@@ -138,3 +138,24 @@ fn an_unlisted_entry_that_lowers_the_bytes_that_its_source_claims_makes_room_for
     let listed = rank_sealed_history(&history, &area, &query).listed;
     assert_eq!(listed, AliasSet::from_iter(history.stored[..3].iter().map(|stored| stored.envelope.alias())));
 }
+
+#[test]
+fn a_held_scan_from_just_before_since_is_not_known_by_the_rounded_time_of_its_summary() {
+    let (mut history, centre, area) = create_history();
+    let metadata = Metadata {
+        source: "robot-0".into(),
+        captured_at: NOW - 5500,
+        kind: "terrain_scan".into(),
+        position: Position::from_coord(centre),
+        radius_mm: 100_000,
+        importance_e9: 500_000_000,
+        media_type: cairn_model::observation::DEFAULT_MEDIA_TYPE.into(),
+        ..Metadata::default()
+    };
+    let aliases = history.add_payload_batch([metadata], 8);
+    history.copy_and_delete_aliases(aliases, AliasSet::new());
+    for (since, expected_count) in [(NOW - 5500, 1), (NOW - 5499, 0)] {
+        let query = Query { since: Some(since), limit: Some(20), ..Query::default() };
+        assert_eq!(count_matches(&rank_sealed_history(&history, &area, &query)), expected_count);
+    }
+}
