@@ -383,3 +383,17 @@ def test_a_hazard_far_from_the_areas_is_visible_at_the_highest_zoom(page: Page, 
     for _ in range(8):
         page.get_by_label("Zoom in").click()
     assert is_corner_coloured_by_hazard(page)
+
+
+class KnownBugError(AssertionError):
+    """The only failure that an expected failure accepts."""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="the page shows the recall of what is known, even of nothing"
+)
+def test_ground_that_nobody_has_observed_does_not_show_full_recall(page: Page, survey: Survey) -> None:
+    open_area(page, survey.nodes["north"])
+    expect(page.locator("#coverage td[data-label='Known as of']")).to_contain_text("ago")
+    if "Estimated recall: 100.0%" in (text := page.locator("#answer").inner_text()):
+        raise KnownBugError(text)
