@@ -195,7 +195,7 @@ def test_a_small_station_archives_to_s3_through_kills_an_outage_and_a_lost_disk(
         wait_for_count(north, len(payloads))
     wait_until(lambda: get_status(robot)["backlog"]["count"] == 0)
     wait_until(lambda: get_status(north)["archive"]["local_bytes"] < SMALL_STORAGE_BYTES / 2)
-    assert get_status(north)["archive"]["packed_bytes"] > 2 * SMALL_STORAGE_BYTES
+    wait_until(lambda: get_status(north)["archive"]["packed_bytes"] > 2 * SMALL_STORAGE_BYTES)
     check_payloads(north, payloads)
 
     s3.kill_process()
@@ -207,9 +207,9 @@ def test_a_small_station_archives_to_s3_through_kills_an_outage_and_a_lost_disk(
     with robot.create_client() as client:
         wait_until(lambda: {client.get_observation(key).state for key in new_payloads} == {"saved"})
         assert client.get_observation(next(iter(payloads))).state != "saved"
-    status = get_status(north)
-    assert (status["observation_count"], status["removals"]["quarantined"]) == (73, 0)
-    assert any("object store is failing" in warning for warning in status["warnings"])
+    wait_for_count(north, 73)
+    wait_until(lambda: any("object store is failing" in warning for warning in get_status(north)["warnings"]))
+    assert get_status(north)["removals"]["quarantined"] == 0
     s3.start_process()
     wait_until(lambda: get_status(north)["archive"]["error"] is None)
     check_payloads(north, payloads)
@@ -228,7 +228,7 @@ def test_a_small_station_archives_to_s3_through_kills_an_outage_and_a_lost_disk(
     for pack in sorted((s3.directory / "north/packs").glob("*/*.pack"))[:8]:
         shutil.rmtree(pack)
     assert {fetch_payload(north, key).status_code for key in payloads} <= {200, 404}
-    assert get_status(north)["removals"]["quarantined"] > 0
+    wait_until(lambda: get_status(north)["removals"]["quarantined"] > 0)
     wait_until(lambda: all(fetch_payload(north, key).content == payload for key, payload in payloads.items()))
     assert SECRET_KEY not in (fleet.directory / "north.log").read_text()
 

@@ -59,7 +59,7 @@ async fn wiped_station_that_has_met_only_a_satellite_does_not_list_its_part_as_w
 
     fleet.connect_peers(station, fleet.iter_role(Role::Station));
     station.wait_for_status("has caught up", |status| !status.catching_up).await;
-    assert_eq!(station.list_ids().await.unwrap(), sort_ids(ids));
+    assert_eq!(station.wait_for_listing().await, sort_ids(ids));
 }
 
 #[tokio::test]
@@ -80,5 +80,5 @@ async fn retired_stream_stays_saved_and_is_restored_to_a_wiped_station() {
 
     restart_after_loss(other_station, DataLoss::Wipe).await;
     other_station.wait_for_status("has caught up", |status| !status.catching_up).await;
-    assert_eq!(other_station.list_ids().await.unwrap(), sort_ids(ids));
+    assert_eq!(other_station.wait_for_listing().await, sort_ids(ids));
 }

@@ -49,7 +49,7 @@ async fn check_disk_fault(
     fleet.wait_until_saved(robot, &new_ids).await;
     let ids = sort_ids([old_ids, new_ids].concat());
     wait_until("all releases are durable", async || count_releases() == ids.len()).await;
-    assert_eq!(station.list_ids().await.unwrap(), ids);
+    assert_eq!(station.wait_for_listing().await, ids);
     ids
 }
 

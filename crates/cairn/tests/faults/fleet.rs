@@ -313,6 +313,20 @@ impl Node<'_> {
         Ok(sort_ids(page.features.into_iter().map(|feature| feature.id).collect()))
     }
 
+    /// Returns the first listing that is not refused. A station catches up anew at each record of its loss that arrives.
+    pub async fn wait_for_listing(self) -> Vec<String> {
+        let mut ids = None;
+        let is_listed = async || {
+            ids = match self.list_ids().await {
+                Err(error) if error.get_status() == Some(503) => None,
+                result => Some(result.unwrap()),
+            };
+            ids.is_some()
+        };
+        wait_until(&format!("{} lists its observations", self.get_name()), is_listed).await;
+        ids.unwrap()
+    }
+
     /// Reads the disk, without the node's help.
     pub fn read_stored_ids(self) -> BTreeSet<String> {
         self.list_intact_ids().unwrap().iter().map(ToString::to_string).collect()

@@ -180,6 +180,6 @@ async fn a_budget_withholds_neither_old_scans_nor_hazard_headers_from_a_declared
 
     set_budget(1).await;
     wait_until_pending(rover, &scout.put_captures(1..2).await[0]).await;
-    let warnings = rover.get_status().await.warnings;
-    assert!(warnings.iter().any(|warning| warning.contains("exceeds the download budget")), "{warnings:?}");
+    let is_budget_warning = |warning: &String| warning.contains("exceeds the download budget");
+    rover.wait_for_status("warns of its budget", |status| status.warnings.iter().any(is_budget_warning)).await;
 }

@@ -72,14 +72,7 @@ async fn check_loss_after_first_receipt(station_count: usize, loss: DataLoss) {
         assert_eq!(station.list_ids().await.unwrap_err().get_status(), Some(503));
         fleet.connect_all();
     }
-    let is_answering = async || match station.list_ids().await {
-        Err(error) if error.get_status() == Some(503) => false,
-        listing => {
-            assert_eq!(listing.unwrap(), all_ids);
-            true
-        }
-    };
-    wait_until("the station answers", is_answering).await;
+    assert_eq!(station.wait_for_listing().await, all_ids);
     fleet.connect_all();
     fleet.wait_until_saved(robot, &all_ids).await;
     fleet.wait_until_saved(robot, &robot.put_captures(8..10).await).await;
