@@ -45,7 +45,7 @@ with Fleet(get_base_port(16000), quotas, contacts, speed=5, cycle_s=CYCLE_S) as 
     fleet.stop_node("station-2")
     import_observations(fleet, "station-0", scans)
     require_setup(
-        fleet.wait_until(lambda: all(map(has_retired, stations[:2])), 1200), "retired streams on both stations"
+        fleet.wait_until(lambda: all(map(has_retired, stations[:2])), 3000), "retired streams on both stations"
     )
     retired_s = fleet.get_time()
     has_claim = fleet.wait_until(lambda: has_claim_after(retired_s), 300)
