@@ -53,10 +53,10 @@ A reviewer, a model, found it as strict as before. The race is harmless to users
 `test_the_first_download_of_a_damaged_local_copy_gets_the_packed_one` got the right bytes, and then read a `packed_count` of 0, once, in a full run beside 1,000 other processes.
 By reading, the status has a counter that follows the commit which the download already sees. The test now waits for the count. We did not reproduce the failure. A reviewer, a model, confirmed the race by reading, and found the test slightly weaker: a later repair could now satisfy the count. The download itself is still asserted once.
 
-## A reserved port, not fixed
+## A released port
 
 `tests/test_archive.py` finds free UDP ports for its stations, and releases them before the stations start. In one full run of 12191208, the kernel gave the robot, which starts first on port 0, the port of the station: both logs name 49242.
-That has a chance of 1 in 28,232 per socket. All other tests passed, and so did that file afterwards. The fix is to give the robot a port too, and to hold all of them until each node starts.
+That has a chance of 1 in 28,232 per socket. All other tests passed, and so did that file afterwards. It is [fixed](core-budget-for-tests.md) in 0.6.0.
 
 ## Starvation, which remains
 
@@ -67,7 +67,7 @@ That has a chance of 1 in 28,232 per socket. All other tests passed, and so did 
 - **Four assertions failed once each, in runs with a stalled disk or mass timeouts.** Their causes are inferred. `chain_of_six_stations_…` relayed, as a station must once 0.3 real seconds of data wait.
   The puts of `uploads_of_a_dead_satellite_are_saved_under_overload` were too slow to overload. The scrub found the payload of `corrupt_top_ranked_observation_…` before the upload did.
   One query beside a frozen peer took 2.5 s.
-- **After a stall of the disk of 19 s,** the checker reported "answered before received". We suppose that the event log's write blocked after the commit, but have not shown that.
+- **After a stall of the disk of 19 s,** the checker reported "answered before received". We supposed that the event log's write blocked after the commit, [wrongly](open-checks-and-failures.md).
 
 ## Method, and wrong guesses
 
