@@ -17,7 +17,7 @@ The proof that a scan is hidden gave up after 1,024 squares, and the scan then c
 Without any bound, the result depends on no hidden scan. But a parked robot with 50,000 scans would then test each along its whole boundary. So a square now costs a scan 8, plus 1 for each earlier scan in it, up to 512, of a budget of 2^19.
 A scan with few rivals gets 60,000 squares, which cover the boundary of one that is 500 m wide, and one in a deep stack gets 1,024 as before. A budget for the whole query was rejected: a watch ranks only a neighbourhood, and would differ more often.
 
-The tolerance is deleted from the comparison. All 192 seeds of each kind, 18,432 answers, are now equal.
+The tolerance is deleted from the comparison. All 192 seeds of each kind, 18,432 answers, were then equal, and so were 80 unused ones after the changes below.
 
 ## The share of a source under `max_bytes`
 
