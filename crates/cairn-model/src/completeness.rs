@@ -4,16 +4,18 @@
 //! in the same snapshot as the headers, and [`AreaMarks`] turns them into `complete_since` and
 //! `complete_through`.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use crate::Timestamp;
-use crate::alias::EncodedAliasSet;
+use crate::alias::{AliasSet, EncodedAliasSet};
 use crate::fleet::{Fleet, NodeId};
 use crate::gap::{Bounds, Gap, GapMatcher};
 use crate::grid::{Region, Resolution, Tile};
+use crate::header_block::{BlockKey, HeaderBlock};
 use crate::ranking::Query;
-use crate::value::{KindId, KindSet};
+use crate::value::{KindId, KindSet, MAX_KIND_COUNT};
 use crate::zone::{Zone, list_zones_of_tiles};
 
 /// The value of `since` when age excludes no header: 0001-01-01T00:00:00Z, before which no capture time is valid.
@@ -26,6 +28,8 @@ pub const STORED_MARKS_VERSION: u32 = 2;
 /// A statement that reaches back as far as a query is preferred to one that does not, if it is at most this many cycles
 /// older. Not every satellite carries the history of a robot's areas.
 const MAX_HISTORY_LAG_CYCLES: i64 = 1;
+/// A [`HeaderExtent`] with more zones has only [`Zone::GLOBAL`].
+const MAX_EXTENT_ZONE_COUNT: usize = 1024;
 
 /// Apart from `gaps`, the robot holds every header in `zones`, of the kinds in `kinds`, that `station` held at `through`.
 #[derive(Clone, PartialEq, prost::Message)]
@@ -112,7 +116,7 @@ impl CompletenessMarks {
     }
 }
 
-/// The source, capture times and ground of some headers.
+/// The source, capture times, ground and kinds of some headers.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct HeaderExtent {
     #[prost(uint32, tag = "1")]
@@ -126,25 +130,65 @@ pub struct HeaderExtent {
     /// See [`Gap::bounds`]. A list that release 0.4.0 has stored lacks it.
     #[prost(message, optional, tag = "9")]
     pub bounds: Option<Bounds>,
+    /// Sorted entries of [`hash_kind_names`], which hold under any manifest. Empty for every kind.
+    #[prost(fixed32, repeated, tag = "10")]
+    pub kind_hashes: Vec<u32>,
 }
 
 impl HeaderExtent {
+    /// Returns the extent of the members `bits` of `block`. `kind_hashes` says what its indexes of kinds mean, and
+    /// without an entry for one of them the extent has every kind.
+    pub fn from_block(
+        key: BlockKey,
+        block: &HeaderBlock,
+        bits: u64,
+        kind_hashes: &[u32],
+        resolution: Resolution,
+    ) -> Self {
+        let gap = block.compute_gap(bits, resolution);
+        let zones = block.zone_bits.iter().filter(|(_, zone_bits)| zone_bits & bits != 0).map(|(zone, _)| zone.0);
+        let kind_indexes = (0..MAX_KIND_COUNT).filter(|index| KindSet(gap.kinds).contains_index(*index));
+        let kind_hashes: Option<BTreeSet<_>> = kind_indexes.map(|index| kind_hashes.get(index).copied()).collect();
+        Self {
+            source: key.stream.source().0.into(),
+            earliest_at: block.earliest_at,
+            latest_at: block.latest_at,
+            zones: BTreeSet::from_iter(zones).into_iter().collect(),
+            bounds: Some(gap.bounds),
+            kind_hashes: kind_hashes.into_iter().flatten().collect(),
+        }
+    }
+
+    /// Returns an extent that contains both, with the source of this one.
+    #[must_use]
+    pub fn union(&self, other: &Self) -> Self {
+        let zones = BTreeSet::from_iter(self.zones.iter().chain(&other.zones).copied());
+        let has_every_kind = self.kind_hashes.is_empty() || other.kind_hashes.is_empty();
+        let kind_hashes = self.kind_hashes.iter().chain(&other.kind_hashes).copied().filter(|_| !has_every_kind);
+        Self {
+            source: self.source,
+            earliest_at: self.earliest_at.min(other.earliest_at),
+            latest_at: self.latest_at.max(other.latest_at),
+            zones: if zones.len() > MAX_EXTENT_ZONE_COUNT { vec![Zone::GLOBAL.0] } else { zones.into_iter().collect() },
+            bounds: self.bounds.zip(other.bounds).map(|(own, other)| own.union(other)),
+            kind_hashes: BTreeSet::from_iter(kind_hashes).into_iter().collect(),
+        }
+    }
+
     pub fn get_source(&self) -> NodeId {
         NodeId(self.source as u16)
     }
 
-    /// Returns what answers lack without these headers.
-    pub fn to_gap(&self) -> Gap {
+    /// Returns what answers lack without these headers, under a manifest with `kind_hashes`.
+    pub fn to_gap(&self, kind_hashes: &[u32]) -> Gap {
+        let own_kinds = (0..).map(KindId).zip(kind_hashes).filter(|(_, hash)| self.kind_hashes.contains(hash));
+        let kinds = if self.kind_hashes.is_empty() { KindSet::ALL } else { own_kinds.map(|(kind, _)| kind).collect() };
         let zone_bounds = self.zones.iter().map(|zone| Zone(*zone).compute_bounds());
-        Gap::new(
-            self.bounds.unwrap_or_else(|| zone_bounds.fold(Bounds::EMPTY, Bounds::union)),
-            KindSet::ALL,
-            self.latest_at,
-        )
+        Gap::new(self.bounds.unwrap_or_else(|| zone_bounds.fold(Bounds::EMPTY, Bounds::union)), kinds, self.latest_at)
     }
 }
 
-/// Headers that a station knows of, and whose payloads it lacks. Tag 3 is reserved.
+/// Headers that a station or satellite knows of, and whose payloads it lacks. Tag 3 is reserved.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct PendingHeaders {
     #[prost(message, required, tag = "1")]
@@ -154,10 +198,25 @@ pub struct PendingHeaders {
     pub aliases: EncodedAliasSet,
 }
 
-/// Returns the `since` that excludes those of `gaps` that can have a header which touches `region`, if there are any.
-pub fn find_latest_gap(gaps: &[HeaderExtent], region: &Region, resolution: Resolution) -> Option<Timestamp> {
-    // An extent counts for every kind.
-    GapMatcher::new(region, resolution).find_since(gaps.iter().map(HeaderExtent::to_gap), 0)
+impl PendingHeaders {
+    /// See [`HeaderExtent::from_block`].
+    pub fn from_block(
+        key: BlockKey,
+        block: &HeaderBlock,
+        bits: u64,
+        kind_hashes: &[u32],
+        resolution: Resolution,
+    ) -> Self {
+        let extent = HeaderExtent::from_block(key, block, bits, kind_hashes, resolution);
+        Self { extent, aliases: AliasSet::from_iter(key.to_word(bits).iter()).to_encoded() }
+    }
+}
+
+/// Returns the `since` that excludes those of `gaps` that can have a header of `kind` which touches `region`, if there are any.
+pub fn find_latest_gap(gaps: &[HeaderExtent], region: &Region, kind: KindId, fleet: &Fleet) -> Option<Timestamp> {
+    let kind_hashes = LazyCell::new(|| hash_kind_names(fleet));
+    let gaps = gaps.iter().map(|extent| extent.to_gap(&kind_hashes));
+    GapMatcher::new(region, fleet.model.resolution).find_since(gaps, kind.0.into())
 }
 
 /// Returns a hash of the name of each kind of `fleet`, by index.

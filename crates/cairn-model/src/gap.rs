@@ -16,6 +16,9 @@ const MAX_LAT_E7: i32 = 900_000_000;
 const MAX_LON_E7: i32 = 1_800_000_000;
 /// A list of gaps that exceeds this length is merged to half of it.
 pub const MAX_GAP_COUNT: usize = 128;
+/// The squares of [`merge_gaps`] start at about 180 m, and mix kinds from about 23 km.
+const MIN_SQUARE_SHIFT: u32 = 14;
+const MIN_MIXED_SQUARE_SHIFT: u32 = 21;
 /// Exceeds the rounding of coordinates and radii.
 const MARGIN_M: f64 = 2.0;
 
@@ -127,21 +130,38 @@ pub fn insert_gap(gaps: &mut Vec<Gap>, added: Gap) {
     }
 }
 
-/// Merges the gaps of equal kinds whose corners lie in the same squares, of the finest grid that leaves `max_count`. A box
-/// then grows by less than a square on each side, however often it is merged.
+/// Merges the gaps whose corners lie in the same squares, of the finest grid that leaves `max_count`. A box then grows by
+/// less than a square on each side, however often it is merged. Different kinds are merged only in wide squares, and with
+/// a gap of all ground only if nothing else is left.
 pub fn merge_gaps(gaps: &mut Vec<Gap>, max_count: usize) {
-    // Squares start at about 180 m. After the last step, the kinds no longer count.
-    for shift in 14..=u32::BITS + 1 {
+    let located_steps = (MIN_SQUARE_SHIFT..=u32::BITS).flat_map(|shift| {
+        let mixes_kinds = (shift >= MIN_MIXED_SQUARE_SHIFT).then_some((shift, Mixing::LocatedKinds));
+        [(shift, Mixing::None)].into_iter().chain(mixes_kinds)
+    });
+    for (shift, mixing) in located_steps.chain([(u32::BITS, Mixing::AllKinds), (u32::BITS, Mixing::All)]) {
         if gaps.len() <= max_count {
             return;
         }
         let mut merged = BTreeMap::new();
         for gap in gaps.drain(..) {
-            let key = (gap.bounds.round_down(shift), if shift > u32::BITS { 0 } else { gap.kinds });
+            let is_global = gap.bounds == Bounds::WORLD && mixing != Mixing::All;
+            let mixes_kinds = mixing >= if is_global { Mixing::AllKinds } else { Mixing::LocatedKinds };
+            let key = (gap.bounds.round_down(shift), is_global, if mixes_kinds { 0 } else { gap.kinds });
             merged.entry(key).or_insert(gap).merge(&gap);
         }
         gaps.extend(merged.into_values());
     }
+}
+
+/// What one step of [`merge_gaps`] may merge, apart from the gaps of equal kinds in one square.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Mixing {
+    None,
+    /// Gaps of different kinds, unless they have [`Bounds::WORLD`].
+    LocatedKinds,
+    /// Also the latter, with each other.
+    AllKinds,
+    All,
 }
 
 /// Returns at most `max_count` boxes that together contain those of `tiles`.
@@ -252,6 +272,18 @@ mod tests {
             prop_assert!(gaps.len() <= MAX_GAP_COUNT);
             prop_assert!(inserted.iter().all(|values| gaps.iter().any(|gap| gap.contains(&to_gap(values)))));
         }
+    }
+
+    #[test]
+    fn nearby_gaps_of_many_kinds_do_not_merge_with_a_gap_of_all_ground() {
+        let get_bounds = |lat| Bounds::from_disc(Coord { x: -150.0, y: lat }, 100.0);
+        let mut gaps = Vec::from_iter((1..32).map(|kinds| Gap::new(get_bounds(68.0), KindSet(kinds), 1000)));
+        let obsolete = Gap::new(Bounds::WORLD, KindSet(2), 5);
+        gaps.push(obsolete);
+        merge_gaps(&mut gaps, 16);
+        assert!(gaps.len() <= 16);
+        gaps.retain(|gap| gap.bounds.intersects(get_bounds(64.0)));
+        assert_eq!(gaps, [obsolete]);
     }
 
     #[test]

@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use crate::Timestamp;
 use crate::alias::{Alias, EncodedAliasSet, StreamId};
-use crate::completeness::{ClaimBasis, KindSince};
+use crate::completeness::{ClaimBasis, KindSince, PendingHeaders};
 use crate::gap::{Bounds, Gap};
 use crate::message::Message;
 
@@ -114,6 +114,9 @@ pub struct HeaderRequest {
     /// From a robot: the ground that it is on or enters next. Its history goes first, and has its own limits.
     #[prost(message, repeated, tag = "14")]
     pub next_ground: Vec<Bounds>,
+    /// From a satellite to a station: recent headers that its table has deleted, and that perhaps no station has had.
+    #[prost(message, repeated, tag = "24")]
+    pub deleted_headers: Vec<PendingHeaders>,
 }
 
 /// The requester's table is full, and has no space for the blocks of `source` whose latest capture is at or before these
@@ -244,6 +247,9 @@ pub struct HeaderClaim {
     pub gaps: Vec<Gap>,
     #[prost(message, repeated, tag = "15")]
     pub conditional_history: Vec<ConditionalHistory>,
+    /// Straight from a station: the claim covers or excludes [`HeaderRequest::deleted_headers`]. Release 0.5.0 leaves it out.
+    #[prost(bool, tag = "16")]
+    pub covers_deletions: bool,
 }
 
 /// More [`HeaderClaim::history_tiles`], for `robot` alone, if it still has what one of its demands has listed.

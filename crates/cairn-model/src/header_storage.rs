@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use crate::Timestamp;
 use crate::alias::AliasSet;
-use crate::completeness::{CompletenessMarks, KindSince};
+use crate::completeness::{CompletenessMarks, KindSince, PendingHeaders};
 use crate::fleet::{NodeId, Role};
 use crate::gap::Gap;
 use crate::grid::Tile;
@@ -76,6 +76,8 @@ pub enum HeaderWrite {
     ListPayloads { min_captured_at: Timestamp },
     /// Changes nothing, and lists the whole payloads among `aliases`.
     ListHeld { aliases: AliasSet },
+    /// Changes nothing, and describes the payloads among `aliases` that an archive has removed as corrupt.
+    LocateLosses { aliases: AliasSet },
     /// Deletes whole blocks and the single headers in `pruned`, and replaces the marks and the opaque state. With a header,
     /// `pruned` has all others of its block, kind and zone.
     Update { deletions: Vec<BlockKey>, pruned: Vec<AliasWord>, marks: CompletenessMarks, state: Bytes },
@@ -103,6 +105,8 @@ pub struct WrittenHeaders {
     pub obsolete_until: Vec<KindSince>,
     /// After `CopyTiles`: covers what is left for another copy.
     pub uncopied: Vec<Gap>,
+    /// The result of `LocateLosses`. It omits a payload whose row the store could not read.
+    pub located: Vec<PendingHeaders>,
 }
 
 impl WrittenHeaders {
@@ -125,4 +129,7 @@ pub struct RestoredHeaders {
     pub blocks: Vec<(BlockKey, HeaderBlock)>,
     pub marks: CompletenessMarks,
     pub state: Bytes,
+    /// On a station: what it has received as a header or lost as a payload, and is neither in `blocks` nor held. This
+    /// outlasts the index.
+    pub lacking: Vec<PendingHeaders>,
 }

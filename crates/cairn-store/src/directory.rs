@@ -16,6 +16,7 @@
 //! | `segments/NNNNNNNN` | Records. Address `a` is byte `a mod 2³⁴` of segment `a div 2³⁴`. The files are sparse, and a record may span two. |
 //! | `index.sqlite`, `-wal`, `-shm` | The index and the node's control records. The schema is the result of the migrations in `crates/cairn-store/src/index/migrations`, and `user_version` counts those applied. The last 16 bytes of each page are its checksum (`index/page_checksum.rs`). |
 //! | `generation` | A lower bound of the index's commit counter (8 bytes); the number of segments and its complement (4 each); a lower bound of the allocated size of the whole local records and its complement (8 each); the length (4), XXH3 hash (8) and bytes of the aliases whose mark of custody has failed. An index below the counter has lost commits, and is rebuilt. A running node locks this file, `store.json` and the directory. |
+//! | `pending-headers` | On a station: the aliases, ground and kinds of the headers whose payloads it may lack (`header_log.rs`). They are its gaps if it loses the index. |
 //! | `ballast` | Up to 4 MiB of reserved blocks, released to the index when the disk is full. |
 //! | `cache-freed` | Empty. The index may list cached records that were freed on a full disk; the next start removes their rows. |
 //! | `rebuild` | Exists during an index rebuild, with what was salvaged from the old index. |

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::completeness::hash_kind_names;
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::{Fleet, NodeId, Retractions};
 use cairn_model::gap::{Bounds, Gap, insert_gap};
@@ -22,6 +23,7 @@ use prost::Message as _;
 
 use crate::change::Change;
 use crate::error::Result;
+use crate::header_log::LoggedBlock;
 use crate::index::corrections::find_corrections;
 use crate::index::header_blocks::{BlockInsertion, SummaryInsertion, find_block, visit_tile_summaries};
 use crate::index::headers::{HeaderChange, HeaderRows, find_envelopes_by_prefix};
@@ -131,6 +133,12 @@ impl Insertion<'_> {
         }
     }
 
+    fn list_logged_blocks(&self) -> Vec<LoggedBlock> {
+        let kind_hashes = hash_kind_names(self.fleet);
+        let blocks = self.blocks.iter().filter(|(_, block)| !block.headers.is_empty());
+        blocks.map(|(key, block)| LoggedBlock::from_entries(*key, &block.headers, &kind_hashes, self.fleet)).collect()
+    }
+
     fn into_change(mut self) -> (HeaderChange, WrittenHeaders) {
         for (key, block) in self.blocks.iter().filter(|(_, block)| !block.headers.is_empty()) {
             self.result.headers.push(key.to_word(collect_bits(block.headers.iter().map(|entry| entry.alias))));
@@ -181,7 +189,15 @@ impl Store {
         let (rows, blocks, result) = Default::default();
         let mut insertion = Insertion { fleet: &fleet, signer, rows, blocks, result };
         match write {
-            HeaderWrite::Receive { content, .. } => insertion.receive_batch(content),
+            HeaderWrite::Receive { content, .. } => {
+                self.review_header_log()?;
+                insertion.receive_batch(content);
+                self.volume().header_log.as_ref().inspect(|log| log.append_blocks(insertion.list_logged_blocks()));
+            }
+            HeaderWrite::LocateLosses { aliases } => {
+                let log = self.volume().header_log.as_ref();
+                insertion.result.located = log.map(|log| log.locate_losses(&aliases)).unwrap_or_default();
+            }
             HeaderWrite::CopyPayloads { aliases, min_captured_at } => {
                 let envelopes = self.read_available_envelopes(aliases.iter())?;
                 insertion.copy_payloads(&envelopes, min_captured_at, node);

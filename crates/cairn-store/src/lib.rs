@@ -26,6 +26,7 @@ mod early_eviction;
 mod error;
 mod extraction;
 mod header_batch;
+mod header_log;
 mod header_table;
 mod headers;
 mod identity;

@@ -315,7 +315,11 @@ impl Store {
         }
         recent_quarantines.push_back((row.id_prefix, Instant::now()));
         drop(recent_quarantines);
+        let loss = row.is_whole().then(|| self.describe_loss(alias)).flatten();
         self.submit_change(change, move |result| {
+            if let Some(log) = volume.header_log.as_ref().filter(|_| result.is_ok()) {
+                log.append_blocks(loss);
+            }
             match result {
                 Ok(_) => (volume.listener)(Notice::Corrupted { alias, size_bytes }),
                 Err(_) => _ = volume.quarantine_count.fetch_sub(1, Ordering::SeqCst),

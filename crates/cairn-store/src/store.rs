@@ -65,7 +65,9 @@ impl Store {
         let store = Self::start_thread(config, recovered.committer, recovered.index_file)?;
         let has_damage = config.get_profile().is_archive
             && (recovered.missing_count > 0 || store.read_damage_report()?.has_damage());
-        Ok((store, RestoredState { has_damage, ..recovered.state }))
+        let mut state = RestoredState { has_damage, ..recovered.state };
+        state.headers.lacking = store.restore_header_log(&state.headers)?;
+        Ok((store, state))
     }
 
     pub(crate) fn start_thread(config: &StoreConfig, committer: Committer, index_file: IndexFile) -> Result<Self> {

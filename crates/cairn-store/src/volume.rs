@@ -17,6 +17,7 @@ use crate::capacity::{Capacity, CapacityMeter};
 use crate::config::{Notice, StoreConfig};
 use crate::directory::Directory;
 use crate::error::{Result, StoreError};
+use crate::header_log::HeaderLog;
 use crate::index::damage::DamagedRange;
 use crate::packs::PackReader;
 use crate::rebuild::{InterimState, Rebuild};
@@ -56,6 +57,8 @@ pub struct Volume {
     pub unreadable: Mutex<BTreeMap<Alias, u64>>,
     pub retained: Mutex<RetainedRanges>,
     pub removals: RemovalLog,
+    /// Only an archive has one.
+    pub header_log: Option<HeaderLog>,
     /// Present while the index is an interim one.
     pub rebuild: Option<Rebuild>,
     /// The keys of the spatial index whose lack of runs has slowed a query.
@@ -124,6 +127,7 @@ impl Volume {
         interim: Option<InterimState>,
     ) -> Self {
         Self {
+            header_log: directory.profile.is_archive.then(|| HeaderLog::new(&directory.path)),
             directory,
             records,
             fleet: RwLock::new(config.fleet.clone()),

@@ -89,6 +89,9 @@ pub fn handle_write_failure(services: &mut Services, alias: Alias) {
 pub fn handle_corruption(services: &mut Services, role: &mut dyn RoleHandler, alias: Alias, size_bytes: u32) {
     let Some(corrupt) = services.inventory.remove_corrupt(alias, size_bytes) else { return };
     services.counters.quarantined_count += 1;
+    if corrupt.was_whole {
+        services.headers.record_lost_payload(alias);
+    }
     for link in services.links.iter_mut() {
         link.scheduler_mut().record_lost_payload(alias, services.context.now);
         link.request_reconciliation();

@@ -7,6 +7,8 @@
 //! | --- | --- | --- |
 //! | The station's table covers its archive | Each payload waits for a copy, has one, or has raised an omission. A stream stays in memory until a checkpoint that says so is on the disk. | `copies.rs` |
 //! | The station's table has the pending headers that it knows of | Each one that it deletes, or that another station lists as old, is listed until its payload arrives. One that the table lacks is a gap. | `pending.rs` |
+//! | The station knows what it has lost | A corrupt payload without a header is listed too, and no claim leaves until then. So is a header that was lost with the index. | `table/losses.rs` |
+//! | A satellite's deletions reach the stations | It reports each recent one, and adds its gap to any claim that does not answer that report. | `deleted.rs` |
 //! | The station has the other stations' headers | `through` and `since` stay within its [`ClaimBounds`]. | `station/horizons.rs` |
 //! | The station's table is current | `through` is no later than the start of a write that has succeeded. | [`StationClaims`] |
 //! | The sender has sent its table | Just before each claim, it compares its index with what the peer has listed, sent and been sent. | `queue.rs` |
@@ -295,9 +297,9 @@ impl StationClaims {
         self.unlocated_omissions.clone_from(&self.omissions);
     }
 
-    pub fn set_pending_gaps(&mut self, gaps: &[HeaderExtent]) {
+    pub fn set_pending_gaps(&mut self, gaps: &[HeaderExtent], rules: &HeaderRules) {
         self.pending_gaps.clear();
-        gaps.iter().for_each(|extent| insert_gap(&mut self.pending_gaps, extent.to_gap()));
+        gaps.iter().for_each(|extent| insert_gap(&mut self.pending_gaps, extent.to_gap(rules.kind_hashes())));
     }
 
     pub fn add_history(&mut self, tiles: Vec<Tile>, now: Timestamp) {
@@ -328,6 +330,7 @@ impl StationClaims {
             history_tiles: GridIndexList::new(history_tiles.map(|tile| tile.0)),
             history_valid_from: self.history_valid_from,
             gaps,
+            covers_deletions: true,
             basis: Some(ClaimBasis { lacks_history: bounds.since != UNLIMITED_SINCE, ..bounds.basis.clone() }),
             version: COMPLETENESS_VERSION,
             ..HeaderClaim::default()

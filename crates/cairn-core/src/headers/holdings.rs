@@ -33,7 +33,7 @@ fn select_newest(aliases: &AliasSet) -> AliasSet {
 impl HeaderExchange {
     /// Returns what this station may claim at present.
     pub fn claim_bounds(&self) -> Option<&ClaimBounds> {
-        self.table.claims().get_station()?.bounds()
+        self.table.claims().get_station()?.bounds().filter(|_| self.table.unlocated_losses().is_empty())
     }
 
     /// Returns the stations that are unheard at present, this one included. [`Self::claim_bounds`] may be older.
@@ -93,7 +93,8 @@ impl HeaderExchange {
         lists_retired: bool,
         now: Timestamp,
     ) -> Option<Holdings> {
-        let copied_at = self.table.copies().get_completed_at(now)?;
+        let copied_at =
+            self.table.copies().get_completed_at(now).filter(|_| self.table.unlocated_losses().is_empty())?;
         let (has_omissions, uncopied) = (self.find_latest_omission().is_some(), self.collect_uncopied());
         let old_until = self.find_old_until(now);
         let (index, comparison) = self.table.split_comparison();
@@ -111,8 +112,14 @@ impl HeaderExchange {
             listed.insert_all(held);
         }
         let old = listed.difference(&recent);
-        let old = old.difference(&uncopied).difference(&comparison.unneeded);
-        let old_until = (has_omissions || !comparison.old_members.is_empty()).then_some(old_until);
+        let mut old = old.difference(&uncopied).difference(&comparison.unneeded);
+        let mut old_until = (has_omissions || !comparison.old_members.is_empty()).then_some(old_until);
+        // The list travels in another record. A reader must not count this state before it has those gaps too.
+        let pending = self.table.pending();
+        if !pending.is_oversized() && !pending.missing().is_empty() {
+            old.insert_all(pending.missing());
+            old_until = old_until.max(pending.gaps().iter().map(|extent| extent.latest_at).max());
+        }
         Some(Holdings { copied_at, recent, old, old_until })
     }
 
@@ -124,6 +131,17 @@ impl HeaderExchange {
             aliases.remove_all(self.table.trimmed().aliases());
             aliases.remove_all(&self.table.comparison().deleted_summaries);
         }
+    }
+
+    /// Returns those of the `lost` payloads for which this station has no header, and its state names no gap. It leaves out
+    /// those that the store has yet to locate, because no claim or state precedes that.
+    pub fn select_unlocated(&self, lost: &AliasSet) -> AliasSet {
+        let mut unlocated = lost.difference(self.table.unlocated_losses());
+        self.remove_known(&mut unlocated);
+        if self.has_oversized_pending() {
+            unlocated.insert_all(&lost.intersection(self.table.pending().missing()));
+        }
+        unlocated
     }
 
     /// Returns whether [`Self::published_pending`] is too large to name all its headers, which makes it a gap for every reader.

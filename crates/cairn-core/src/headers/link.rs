@@ -268,6 +268,11 @@ impl HeaderLink {
             global_aliases: (self.settings.role == Role::Satellite && can_continue)
                 .then(|| table.index().collect_global_aliases().to_encoded()),
             missing_aliases: (!missing.is_empty()).then(|| missing.to_encoded()),
+            deleted_headers: if self.settings.peer_role == Role::Station {
+                table.deleted().build_report(rules)
+            } else {
+                Vec::new()
+            },
             ..describe_request(table, &self.get_requested_scope(table), retention_start, now)
         };
         let parts = split_request(request, aliases).into_iter();

@@ -12,6 +12,7 @@ mod backlog;
 mod claims;
 mod comparison;
 mod copies;
+mod deleted;
 mod eviction;
 mod fair_queue;
 mod grouping;
@@ -38,7 +39,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cairn_model::Timestamp;
-use cairn_model::alias::{AliasSet, StreamId};
+use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::completeness::{HeaderExtent, KindSince, PendingHeaders, find_renumbered_kinds};
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::header_block::get_header_allocated_bytes;
@@ -254,6 +255,11 @@ impl HeaderExchange {
         self.table.add_payload(item, source, &self.rules, now);
     }
 
+    /// Notes a whole payload that this node's store has removed as corrupt.
+    pub fn record_lost_payload(&mut self, alias: Alias) {
+        self.table.record_lost_payload(alias);
+    }
+
     /// As [`Self::add_payload`], for a payload from a peer in a fleet whose origins sign groups.
     pub fn add_received_payload(&mut self, item: &Item, source: PayloadSource, now: Timestamp) {
         if item.captured_at < self.rules.get_retention_start(now) {
@@ -416,6 +422,9 @@ impl HeaderExchange {
                 self.close_link(peer)
             }
             Some(HeaderBody::Request(part)) => {
+                if (self.settings.role, link.peer_role()) == (Role::Station, Role::Satellite) {
+                    self.table.add_reported_deletions(&part.deleted_headers);
+                }
                 let request = RequestMessage { request_id, peer_kinds, part };
                 link.receive_request(request, new_id, &mut self.recent_requests, &self.table, &self.rules, now)?;
                 if (self.settings.role, link.peer_role()) == (Role::Station, Role::Station) {
@@ -600,6 +609,9 @@ impl HeaderExchange {
 
     /// Returns the next message for `peer`, of about `max_bytes` at most, with its estimated size.
     pub fn poll_message(&mut self, peer: NodeId, max_bytes: usize, now: Timestamp) -> Option<(Action, usize)> {
+        // No claim may precede the gaps of what has changed since the last `poll_actions`.
+        let change = self.table.update_gaps(&self.rules);
+        self.apply_change(change, None);
         let request_id = self.generate_id();
         let link = self.links.get_mut(&peer)?;
         if (self.settings.role != Role::Robot || self.interest.is_some()) && link.is_request_due(now) {

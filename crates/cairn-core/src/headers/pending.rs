@@ -1,15 +1,16 @@
 //! A station's durable list of the pending headers that the ordinary exchange may not supply: old ones, retracted ones,
-//! and those that a table deletes. No archive can restore them, because their payloads have not arrived.
+//! and those that a station's or [satellite's](super::deleted) table has deleted or lost. No archive can restore them,
+//! because their payloads have not arrived, or were corrupt.
 //!
 //! Stations publish their lists to each other, so a list outlasts the disk of any one. An unretracted, listed header that
 //! the table lacks is a *gap*: the station requests it at any age, and claims no history for its ground. An alias leaves
 //! the list only when the station holds its payload.
 //!
-//! *Old* means past half of the retention. A gap counts for every kind. The gap ends when the header arrives from any
+//! *Old* means past half of the retention. A gap ends when the header arrives from any
 //! peer, within 30 s of its payload's arrival, or when `cairn fleet retract --source` covers the whole period. A
 //! summary names up to 512 KiB of a list. The ground of the unretracted rest is a gap on every other station.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cairn_model::alias::AliasSet;
@@ -18,7 +19,6 @@ use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::gap::Gap;
 use cairn_model::header_block::{BlockKey, HeaderBlock};
 use cairn_model::record::MAX_RECORD_BYTES;
-use cairn_model::zone::Zone;
 use prost::Message as _;
 
 use super::index::HeaderIndex;
@@ -26,27 +26,14 @@ use super::rules::HeaderRules;
 
 /// The sources share this many entries equally, and each has at least one. Beyond its share, a source's neighbouring
 /// entries are merged, so a gap covers more zones and capture times than it must.
-const MAX_ENTRY_COUNT: usize = 256;
-/// An entry with more zones has only [`Zone::GLOBAL`].
-const MAX_ZONE_COUNT: usize = 1024;
+pub const MAX_ENTRY_COUNT: usize = 256;
 /// Keeps a station's summary below the size limit of a record.
 const MAX_PUBLISHED_BYTES: usize = MAX_RECORD_BYTES / 2;
 
 #[derive(Clone)]
-struct Entry {
-    extent: HeaderExtent,
-    aliases: AliasSet,
-}
-
-fn merge_extents(left: &HeaderExtent, right: &HeaderExtent) -> HeaderExtent {
-    let zones = BTreeSet::from_iter(left.zones.iter().chain(&right.zones).copied());
-    HeaderExtent {
-        source: left.source,
-        earliest_at: left.earliest_at.min(right.earliest_at),
-        latest_at: left.latest_at.max(right.latest_at),
-        zones: if zones.len() > MAX_ZONE_COUNT { vec![Zone::GLOBAL.0] } else { zones.into_iter().collect() },
-        bounds: left.bounds.zip(right.bounds).map(|(left, right)| left.union(right)),
-    }
+pub struct Entry {
+    pub extent: HeaderExtent,
+    pub aliases: AliasSet,
 }
 
 fn is_retracted(extent: &HeaderExtent, rules: &HeaderRules) -> bool {
@@ -54,33 +41,42 @@ fn is_retracted(extent: &HeaderExtent, rules: &HeaderRules) -> bool {
 }
 
 impl Entry {
-    /// Returns the headers of `block` that are not in `held`, if there are any.
-    fn from_block(key: BlockKey, block: &HeaderBlock, held: &AliasSet, rules: &HeaderRules) -> Option<Self> {
+    /// Returns the headers of `block` that are not in `held`, if there are any. `is_renumbered` says that its indexes of
+    /// kinds may not be those of `rules`.
+    pub fn from_block(
+        key: BlockKey,
+        block: &HeaderBlock,
+        held: &AliasSet,
+        is_renumbered: bool,
+        rules: &HeaderRules,
+    ) -> Option<Self> {
         let bits = block.get_header_bits() & !held.get_word(key.stream, key.index);
-        let zones = block.zone_bits.iter().filter(|(_, zone_bits)| zone_bits & bits != 0).map(|(zone, _)| zone.0);
-        let extent = HeaderExtent {
-            source: key.stream.source().0.into(),
-            earliest_at: block.earliest_at,
-            latest_at: block.latest_at,
-            zones: BTreeSet::from_iter(zones).into_iter().collect(),
-            bounds: Some(block.compute_bounds(bits, rules.resolution())),
-        };
-        (bits != 0).then(|| Self { extent, aliases: key.to_word(bits).iter().collect() })
+        let kind_hashes = if is_renumbered { &[] } else { rules.kind_hashes() };
+        (bits != 0).then(|| Self {
+            extent: HeaderExtent::from_block(key, block, bits, kind_hashes, rules.resolution()),
+            aliases: key.to_word(bits).iter().collect(),
+        })
     }
 
-    fn from_encoded(encoded: &PendingHeaders) -> Option<Self> {
+    /// Returns whether `index` lacks one of the headers, and answers need it.
+    pub fn is_gap(&self, index: &HeaderIndex, rules: &HeaderRules) -> bool {
+        !self.aliases.difference(index.known()).is_empty() && !is_retracted(&self.extent, rules)
+    }
+
+    pub fn from_encoded(encoded: &PendingHeaders) -> Option<Self> {
         let aliases = encoded.aliases.to_set().ok().filter(|aliases| !aliases.is_empty())?;
         Some(Self { extent: encoded.extent.clone(), aliases })
     }
 
-    fn to_encoded(&self) -> PendingHeaders {
+    pub fn to_encoded(&self) -> PendingHeaders {
         PendingHeaders { extent: self.extent.clone(), aliases: self.aliases.to_encoded() }
     }
 }
 
-/// Returns `entries`, which are in order of source and time, merged to fit [`MAX_ENTRY_COUNT`]. Retracted headers are
-/// merged only within one period.
-fn merge_entries(entries: &[Entry], rules: &HeaderRules) -> Vec<Entry> {
+/// Returns `entries` in order of source and time, merged to fit [`MAX_ENTRY_COUNT`]. Retracted headers are merged only
+/// within one period.
+pub fn merge_entries(mut entries: Vec<Entry>, rules: &HeaderRules) -> Vec<Entry> {
+    entries.sort_by_key(|entry| (entry.extent.source, entry.extent.earliest_at));
     let mut merged: Vec<Entry> = Vec::new();
     let sources = Vec::from_iter(entries.chunk_by(|left, right| left.extent.source == right.extent.source));
     for entries in &sources {
@@ -89,7 +85,7 @@ fn merge_entries(entries: &[Entry], rules: &HeaderRules) -> Vec<Entry> {
             let start_index = merged.len();
             for entry in chunk {
                 let target = merged[start_index..].iter_mut().find_map(|other| {
-                    let extent = merge_extents(&other.extent, &entry.extent);
+                    let extent = other.extent.union(&entry.extent);
                     let has_retracted = is_retracted(&other.extent, rules) || is_retracted(&entry.extent, rules);
                     (is_retracted(&extent, rules) == has_retracted).then_some((other, extent))
                 });
@@ -108,7 +104,7 @@ fn merge_entries(entries: &[Entry], rules: &HeaderRules) -> Vec<Entry> {
 
 /// Returns the smallest of `entries` that fit in [`MAX_PUBLISHED_BYTES`], the retracted ones last. One entry without
 /// aliases replaces the other unretracted ones.
-fn build_published(entries: &[Entry], rules: &HeaderRules) -> Vec<PendingHeaders> {
+pub fn build_published(entries: &[Entry], rules: &HeaderRules) -> Vec<PendingHeaders> {
     let mut entries = Vec::from_iter(entries.iter().map(Entry::to_encoded));
     entries.sort_by_cached_key(|entry| (is_retracted(&entry.extent, rules), entry.encoded_len()));
     let mut total_bytes = 0;
@@ -117,8 +113,7 @@ fn build_published(entries: &[Entry], rules: &HeaderRules) -> Vec<PendingHeaders
         total_bytes > MAX_PUBLISHED_BYTES
     });
     let excess = entries.split_off(excess_index.unwrap_or(entries.len())).into_iter().map(|entry| entry.extent);
-    let extent =
-        excess.filter(|extent| !is_retracted(extent, rules)).reduce(|left, right| merge_extents(&left, &right));
+    let extent = excess.filter(|extent| !is_retracted(extent, rules)).reduce(|left, right| left.union(&right));
     entries.extend(extent.map(|extent| PendingHeaders { extent, ..PendingHeaders::default() }));
     entries
 }
@@ -137,6 +132,8 @@ pub struct PendingList {
     candidate_blocks: Vec<(BlockKey, Arc<HeaderBlock>)>,
     candidate_entries: Vec<Entry>,
     needs_check: bool,
+    /// Whether the indexes of kinds in `candidate_blocks` may be those of another manifest.
+    is_renumbered: bool,
     /// What each other station has published.
     station_lists: BTreeMap<NodeId, Vec<PendingHeaders>>,
     /// The aliases of the unretracted `entries`.
@@ -216,16 +213,49 @@ impl PendingList {
         if *self.station_lists.entry(station).or_default() == list {
             return false;
         }
+        self.add_entries(&list, held);
+        self.station_lists.insert(station, list);
+        true
+    }
+
+    /// Lists the headers of `list` that are not in `excluded`, unless the next check finds their payloads. They count for
+    /// the next [`Self::update_gaps`].
+    pub fn add_entries(&mut self, list: &[PendingHeaders], excluded: &AliasSet) {
         let own_aliases = self.collect_aliases();
         for mut entry in list.iter().filter_map(Entry::from_encoded) {
-            entry.aliases = entry.aliases.difference(held).difference(&own_aliases);
+            entry.aliases = entry.aliases.difference(excluded).difference(&own_aliases);
             if !entry.aliases.is_empty() {
                 self.candidate_entries.push(entry);
                 self.needs_check = true;
             }
         }
-        self.station_lists.insert(station, list);
-        true
+    }
+
+    /// Lists, without a check, those of `list` that are in `lost`. No check may be in progress.
+    pub fn list_lost_payloads(&mut self, list: &[PendingHeaders], lost: &AliasSet, rules: &HeaderRules) {
+        let entries = list.iter().filter_map(Entry::from_encoded);
+        let own = entries.map(|entry| Entry { aliases: entry.aliases.intersection(lost), ..entry }).collect();
+        self.update_entries(own, Vec::new(), &AliasSet::new(), rules);
+    }
+
+    /// Returns [`Self::missing`], and the entries that wait for a check.
+    pub fn collect_lacking(&self) -> AliasSet {
+        let mut aliases = self.missing.clone();
+        self.candidate_entries.iter().for_each(|entry| aliases.insert_all(&entry.aliases));
+        aliases
+    }
+
+    pub fn has_unchecked_entries(&self) -> bool {
+        !self.candidate_entries.is_empty()
+    }
+
+    pub fn set_renumbered(&mut self, is_renumbered: bool) {
+        self.is_renumbered = is_renumbered;
+    }
+
+    /// Returns whether a block of `keys` has headers that are neither listed nor known to be archived.
+    pub fn has_unchecked_block(&self, keys: &[BlockKey]) -> bool {
+        self.candidate_blocks.iter().any(|(key, _)| keys.contains(key))
     }
 
     /// What was taken from those lists stays.
@@ -257,7 +287,8 @@ impl PendingList {
     /// Takes the payloads that the store has found for `check`. Returns whether the list has changed.
     pub fn finish_check(&mut self, check: PendingCheck, held: &AliasSet, rules: &HeaderRules) -> bool {
         let blocks = self.candidate_blocks.drain(..check.block_count);
-        let own = blocks.filter_map(|(key, block)| Entry::from_block(key, &block, held, rules)).collect();
+        let own =
+            blocks.filter_map(|(key, block)| Entry::from_block(key, &block, held, self.is_renumbered, rules)).collect();
         let others = self.candidate_entries.drain(..check.entry_count).collect();
         self.update_entries(own, others, held, rules)
     }
@@ -272,7 +303,9 @@ impl PendingList {
     pub fn list_deleted_blocks(&mut self, index: &HeaderIndex, rules: &HeaderRules) -> bool {
         let deleted = self.candidate_blocks.extract_if(.., |(key, _)| index.get_block(*key).is_none());
         let own =
-            Vec::from_iter(deleted.filter_map(|(key, block)| Entry::from_block(key, &block, &AliasSet::new(), rules)));
+            Vec::from_iter(deleted.filter_map(|(key, block)| {
+                Entry::from_block(key, &block, &AliasSet::new(), self.is_renumbered, rules)
+            }));
         !own.is_empty() && self.update_entries(own, Vec::new(), &AliasSet::new(), rules)
     }
 
@@ -284,8 +317,7 @@ impl PendingList {
             excluded.insert_all(&entry.aliases);
             entries.extend((!entry.aliases.is_empty()).then_some(entry));
         }
-        entries.sort_by_key(|entry| (entry.extent.source, entry.extent.earliest_at));
-        self.entries = merge_entries(&entries, rules);
+        self.entries = merge_entries(entries, rules);
         self.apply_rules(rules);
         self.to_encoded() != previous
     }
@@ -294,10 +326,9 @@ impl PendingList {
     pub fn update_gaps(&mut self, index: &HeaderIndex, rules: &HeaderRules) -> bool {
         self.missing = self.listed.difference(index.known());
         let entries = self.entries.iter().chain(&self.candidate_entries);
-        let lacking = entries.filter(|entry| !entry.aliases.difference(index.known()).is_empty());
         // Nothing shows that this station has the headers that another has had no space to name.
         let unnamed = self.station_lists.values().flatten().filter(|entry| entry.aliases.streams.is_empty());
-        let extents = lacking.map(|entry| &entry.extent).filter(|extent| !is_retracted(extent, rules));
+        let extents = entries.filter(|entry| entry.is_gap(index, rules)).map(|entry| &entry.extent);
         let gaps: Arc<[_]> = extents.chain(unnamed.map(|entry| &entry.extent)).cloned().collect();
         let has_changed = gaps != self.gaps;
         if has_changed {
@@ -307,9 +338,9 @@ impl PendingList {
     }
 
     /// Returns the gaps of the entries of which `held` has a payload whose header the table lacks.
-    pub fn list_arrived_gaps(&self, held: &AliasSet) -> Vec<Gap> {
+    pub fn list_arrived_gaps(&self, held: &AliasSet, rules: &HeaderRules) -> Vec<Gap> {
         let arrived = self.missing.intersection(held);
         let entries = self.entries.iter().filter(|entry| !entry.aliases.intersection(&arrived).is_empty());
-        entries.map(|entry| entry.extent.to_gap()).collect()
+        entries.map(|entry| entry.extent.to_gap(rules.kind_hashes())).collect()
     }
 }

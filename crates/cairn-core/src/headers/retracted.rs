@@ -7,8 +7,7 @@
 //! The retraction may have kept a header from the stations until it is too old for the exchange. After an undo, such
 //! headers therefore do not expire for one retention, and go to satellites and stations at any age.
 //!
-//! The share is 1/32 of the table. A header that did not fit is a gap after an undo, unless no station has ever stored
-//! it.
+//! The share is 1/32 of the table. A header that did not fit is a gap after an undo, unless only robots have had it.
 
 use std::sync::Arc;
 

@@ -1,9 +1,10 @@
 //! The state machine's view of the store's table of headers: its index, its writes, and its bounds.
 //!
-//! Received batches are written as they arrive. All other writes run one at a time, in this order of urgency: a check
-//! of pending headers, deletions with the marks and state that match them, copies of held payloads' headers, copies of a tile's history, and a write
+//! Received batches are written as they arrive. All other writes run one at a time, in this order of urgency: a lookup
+//! of lost payloads, a check of pending headers, deletions with the marks and state that match them, copies of held payloads' headers, copies of a tile's history, and a write
 //! of the state that only dates a station's claims. The last two take turns. Copies for other stations follow them.
 
+mod losses;
 mod removal;
 
 use std::borrow::Cow;
@@ -32,6 +33,7 @@ use prost::Message as _;
 use super::claims::{Claims, Omissions, RobotMarks, StationClaims, remove_summary_kinds, should_replace_claim};
 use super::comparison::Comparison;
 use super::copies::{PayloadCopies, PayloadCopy, PayloadSource};
+use super::deleted::{DeletedHeaders, StoredDeletions};
 use super::eviction::{EvictionView, SourceLimits};
 use super::history::ListedHoldings;
 use super::index::{HeaderIndex, IndexedBlock};
@@ -100,6 +102,9 @@ struct StoredState {
     settled: Option<EncodedAliasSet>,
     #[prost(message, repeated, tag = "31")]
     obsolete_until: Vec<KindSince>,
+    /// [`DeletedHeaders::to_stored`]. It applies under any manifest.
+    #[prost(message, optional, tag = "32")]
+    deletions: Option<StoredDeletions>,
 }
 
 enum LocalWrite {
@@ -110,6 +115,7 @@ enum LocalWrite {
     ListPayloads,
     ListHeld { retention_start: Timestamp },
     CheckPending { check: PendingCheck },
+    LocateLosses { aliases: AliasSet },
 }
 
 /// What the links must react to.
@@ -149,6 +155,14 @@ pub struct HeaderTable {
     comparison: Comparison,
     /// Empty, except on a station.
     pending: PendingList,
+    /// On a station: the [lost payloads](losses) whose ground the store has yet to name.
+    unlocated_losses: AliasSet,
+    /// On a station: a satellite has reported deletions that may be archived. Their gaps would outlast their check in a claim.
+    has_unchecked_report: bool,
+    /// Whether `pending` has kept payloads that are held, because their headers wait for a copy.
+    has_uncopied_entries: bool,
+    /// Empty, except on a satellite.
+    deleted: DeletedHeaders,
     /// Whether `pending` or `index` has changed since [`Self::update_gaps`].
     has_outdated_gaps: bool,
     /// Removed from the index, and not yet part of a write.
@@ -197,7 +211,9 @@ impl HeaderTable {
         archived: &AliasSet,
     ) -> Self {
         let mut state = StoredState::decode(restored.state).unwrap_or_default();
-        let (pending, exemptions) = (PendingList::new(&state.pending, rules), state.exemptions.take());
+        let (mut pending, exemptions) = (PendingList::new(&state.pending, rules), state.exemptions.take());
+        pending.add_entries(&restored.lacking, archived);
+        let deleted = DeletedHeaders::new(state.deletions.take());
         let (is_current_version, clock_read_at) = (restored.marks.has_valid_version(), state.clock_read_at);
         if !is_current_version {
             // Its omissions may be missing or postdated, so a listing derives them again. Skipped aliases lack zones.
@@ -259,6 +275,10 @@ impl HeaderTable {
             uncopied_tiles: BTreeSet::new(),
             comparison,
             pending,
+            unlocated_losses: AliasSet::new(),
+            has_unchecked_report: false,
+            has_uncopied_entries: false,
+            deleted,
             has_outdated_gaps: true,
             pending_deletions: Vec::new(),
             unpruned_keys: Vec::new(),
@@ -318,6 +338,10 @@ impl HeaderTable {
 
     pub fn pending(&self) -> &PendingList {
         &self.pending
+    }
+
+    pub fn deleted(&self) -> &DeletedHeaders {
+        &self.deleted
     }
 
     pub fn comparison(&self) -> &Comparison {
@@ -451,6 +475,9 @@ impl HeaderTable {
         }
         self.delete_retracted(rules);
         self.pending.apply_rules(rules);
+        if let Claims::Station(claims) = &mut self.claims {
+            claims.set_pending_gaps(self.pending.gaps(), rules);
+        }
         (self.has_outdated_gaps, self.pruning_timer) = (true, Timer::default());
     }
 
@@ -459,6 +486,7 @@ impl HeaderTable {
         self.renumbered_kinds.0 |= find_renumbered_kinds(&self.kind_hashes, rules.kind_hashes()).0;
         if self.renumbered_kinds.0 != 0 {
             self.claims.clear();
+            self.pending.set_renumbered(true);
             let blocks = self
                 .index
                 .iter_blocks()
@@ -475,6 +503,7 @@ impl HeaderTable {
                 return;
             }
             let kinds = std::mem::replace(&mut self.renumbered_kinds, KindSet(0));
+            self.pending.set_renumbered(false);
             if let Claims::Station(claims) = &self.claims {
                 self.record_omission(KindSet(kinds.0 & rules.get_all_kinds().0), claims.omissions().find_latest(kinds));
             }
@@ -510,7 +539,8 @@ impl HeaderTable {
         }
     }
 
-    /// Takes the `blocks` that a robot has sent to this satellite. Only an undone retraction lets it send expired ones.
+    /// Takes the `blocks` that a robot has sent to this satellite, or that it has copied from uploads. No station may have
+    /// had them, so the expired ones go to stations at any age.
     pub fn exempt_expired(&mut self, blocks: &[(BlockKey, Arc<HeaderBlock>)], rules: &HeaderRules, now: Timestamp) {
         let expired = blocks.iter().filter(|(_, block)| block.latest_at < rules.get_retention_start(now));
         expired.for_each(|(key, block)| self.retracted.exempt_block(*key, block));
@@ -558,6 +588,8 @@ impl HeaderTable {
     /// Schedules a copy of the header or the summary of a whole payload.
     pub fn add_payload(&mut self, item: &Item, source: PayloadSource, rules: &HeaderRules, now: Timestamp) {
         let origin = item.alias.stream.source();
+        // A copy for another station has not found the payload while it was lost.
+        self.comparison.unneeded.remove(item.alias);
         if self.index.contains(item.alias) || rules.is_retracted(origin, item.captured_at, item.captured_at) {
             return;
         }
@@ -612,6 +644,14 @@ impl HeaderTable {
         self.has_outdated_gaps |= self.pending.set_station_list(station, list, held);
     }
 
+    /// Takes the headers that a satellite has [deleted](super::deleted). This station lists those that it lacks.
+    pub fn add_reported_deletions(&mut self, list: &[PendingHeaders]) {
+        if !list.is_empty() {
+            self.pending.add_entries(list, &self.trimmed.collect_unneeded(&self.index));
+            (self.has_outdated_gaps, self.has_unchecked_report) = (true, self.pending.has_unchecked_entries());
+        }
+    }
+
     pub fn remove_revoked_lists(&mut self, fleet: &Fleet) {
         self.pending.remove_revoked_lists(fleet);
         self.has_outdated_gaps = true;
@@ -631,7 +671,9 @@ impl HeaderTable {
                 }
             }
             self.pending.request_check();
-        } else if !self.pending.missing().is_empty() && self.gap_timer.poll(now, GAP_CHECK_PERIOD_MS) {
+        } else if (self.has_uncopied_entries || !self.pending.missing().is_empty())
+            && self.gap_timer.poll(now, GAP_CHECK_PERIOD_MS)
+        {
             self.pending.request_check();
         }
     }
@@ -644,7 +686,7 @@ impl HeaderTable {
         }
         let previous = self.pending.missing().clone();
         if self.pending.update_gaps(&self.index, rules) {
-            claims.set_pending_gaps(self.pending.gaps());
+            claims.set_pending_gaps(self.pending.gaps(), rules);
         }
         let added = self.pending.missing().difference(&previous);
         TableChange::from_invalidation(!added.difference(self.trimmed.aliases()).is_empty())
@@ -654,7 +696,7 @@ impl HeaderTable {
     /// still lack its header, so the history is copied again once there is space.
     fn record_held_payloads(&mut self, held: &AliasSet, rules: &HeaderRules) {
         if let Claims::Station(claims) = &mut self.claims {
-            self.pending.list_arrived_gaps(held).into_iter().for_each(|gap| claims.record_gap(gap, rules));
+            self.pending.list_arrived_gaps(held, rules).into_iter().for_each(|gap| claims.record_gap(gap, rules));
         }
         self.has_outdated_gaps = true;
     }
@@ -704,6 +746,13 @@ impl HeaderTable {
         match &mut self.claims {
             _ if self.renumbered_kinds.0 != 0 => {}
             Claims::Satellite(own) if sender_role != Role::Robot => {
+                self.deleted.remove_known(self.index.known());
+                if sender_role == Role::Station {
+                    self.deleted.record_report(cycle_ms, now);
+                }
+                if !(sender_role == Role::Station && claim.covers_deletions && self.deleted.is_report_whole(rules)) {
+                    self.deleted.insert_gaps(&mut claim.gaps, &self.index, rules);
+                }
                 if own.as_ref().is_none_or(|(own, _)| should_replace_claim(own, &claim, sender_role, cycle_ms, now)) {
                     *own = Some((claim, rules.get_summary_kinds()));
                     self.needs_update = true;
@@ -729,8 +778,11 @@ impl HeaderTable {
         now: Timestamp,
     ) -> Option<HeaderClaim> {
         let (claim, summary_kinds) = match &self.claims {
-            _ if self.renumbered_kinds.0 != 0 => return None,
+            _ if self.renumbered_kinds.0 != 0 || !self.unlocated_losses.is_empty() || self.has_unchecked_report => {
+                return None;
+            }
             Claims::Station(claims) => {
+                assert!(!self.has_outdated_gaps, "a station's claim must follow update_gaps");
                 let copied_at = self.copies.get_completed_at(now)?;
                 let mut claim = claims.build_claim(rules.get_all_kinds(), history_tiles, copied_at)?;
                 iter_obsolete_gaps(self.index.obsolete().until()).for_each(|gap| insert_gap(&mut claim.gaps, gap));
@@ -788,8 +840,12 @@ impl HeaderTable {
         let mut change = TableChange::default();
         let needs_dating = sends_claims && matches!(&self.claims, Claims::Station(claims) if claims.needs_write(now));
         // Checks that fail or keep falling due leave every other write to the rest.
-        let check = if std::mem::take(&mut self.was_pending_check) { None } else { self.pending.start_check() };
-        let (local, write) = if let Some((check, aliases)) = check {
+        let may_check = !std::mem::take(&mut self.was_pending_check);
+        let (local, write) = if may_check && !self.unlocated_losses.is_empty() {
+            self.was_pending_check = true;
+            let aliases = self.unlocated_losses.clone();
+            (LocalWrite::LocateLosses { aliases: aliases.clone() }, HeaderWrite::LocateLosses { aliases })
+        } else if may_check && let Some((check, aliases)) = self.pending.start_check() {
             self.was_pending_check = true;
             (LocalWrite::CheckPending { check }, HeaderWrite::ListHeld { aliases })
         } else if std::mem::take(&mut self.needs_update) {
@@ -800,6 +856,7 @@ impl HeaderTable {
             self.needs_update = !self.pending_deletions.is_empty() || !self.unpruned_keys.is_empty();
             change.invalidates_requests = self.remove_from_index(&deletions, rules);
             self.has_outdated_gaps |= self.pending.list_deleted_blocks(&self.index, rules);
+            assert!(!self.pending.has_unchecked_block(&deletions), "a header leaves the disk before its gap is stored");
             self.build_update(deletions, pruning, rules, now)
         } else if self.copies.needs_listing() {
             let min_captured_at = rules.get_retention_start(now);
@@ -827,6 +884,8 @@ impl HeaderTable {
             let mut aliases = AliasSet::new();
             self.iter_expired(retention_start).for_each(|(key, _)| aliases.set_word(key.stream, key.index, u64::MAX));
             (LocalWrite::ListHeld { retention_start }, HeaderWrite::ListHeld { aliases })
+        } else if !may_check {
+            return self.start_write(rules, may_copy, sends_claims, now);
         } else {
             return None;
         };
@@ -860,6 +919,7 @@ impl HeaderTable {
             written_at: now,
             pending: self.pending.to_encoded(),
             exemptions: self.retracted.to_stored(),
+            deletions: self.deleted.to_stored(),
             deleted_summaries: Some(&self.comparison.deleted_summaries)
                 .filter(|it| !it.is_empty())
                 .map(AliasSet::to_encoded),
@@ -901,10 +961,14 @@ impl HeaderTable {
                 LocalWrite::CopyTiles { tiles, .. } => self.uncopied_tiles.extend(tiles),
                 LocalWrite::CheckPending { .. } => {
                     self.pending.record_failed_check();
+                    self.has_unchecked_report = false;
                     // The update lists the deleted blocks unchecked.
                     self.needs_update = true;
                 }
-                LocalWrite::CopyRequested { .. } | LocalWrite::ListPayloads | LocalWrite::ListHeld { .. } => {}
+                LocalWrite::CopyRequested { .. }
+                | LocalWrite::ListPayloads
+                | LocalWrite::ListHeld { .. }
+                | LocalWrite::LocateLosses { .. } => {}
             }
             return TableChange::default();
         };
@@ -929,6 +993,9 @@ impl HeaderTable {
             LocalWrite::CopyPayloads { copy } => {
                 self.record_omission(KindSet(written.omitted_kinds), written.omitted_until);
                 written.unread.iter().for_each(|alias| self.copies.postpone_payload(alias, copy.source, now));
+                if copy.source == PayloadSource::Upload && matches!(self.claims, Claims::Satellite(_)) {
+                    self.exempt_expired(&written.blocks, rules, now);
+                }
                 self.copies.finish_copy(copy, !self.is_write_outdated);
             }
             LocalWrite::CopyRequested { mut aliases } => {
@@ -948,13 +1015,18 @@ impl HeaderTable {
                 self.copies.finish_listing(&uncopied, !self.is_write_outdated);
             }
             LocalWrite::CheckPending { check } => {
-                self.record_held_payloads(&written.listed, rules);
-                self.needs_update |= self.pending.finish_check(check, &written.listed, rules);
+                let covered = self.select_covered(&written.listed);
+                self.has_uncopied_entries = covered.len() < written.listed.len();
+                self.record_held_payloads(&covered, rules);
+                self.needs_update |= self.pending.finish_check(check, &covered, rules);
+                self.has_unchecked_report &= self.pending.has_unchecked_entries();
                 self.delete_blocks(self.retracted.select_archived(&written.listed), rules);
             }
+            LocalWrite::LocateLosses { aliases } => self.list_losses(&aliases, &written.located, rules),
             LocalWrite::ListHeld { retention_start } => {
-                self.record_held_payloads(&written.listed, rules);
-                self.needs_update |= self.pending.remove_held(&written.listed, rules);
+                let covered = self.select_covered(&written.listed);
+                self.record_held_payloads(&covered, rules);
+                self.needs_update |= self.pending.remove_held(&covered, rules);
                 let is_archived = |(key, block): &(BlockKey, &HeaderBlock)| {
                     block.get_header_bits() & !written.listed.get_word(key.stream, key.index) == 0
                 };

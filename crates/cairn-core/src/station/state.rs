@@ -68,6 +68,8 @@ pub struct StateExchange {
     excused: AliasSet,
     /// The members of the table that retired streams are known to hold.
     retired: AliasSet,
+    /// The last result of [`Self::update_unlocated`].
+    unlocated: AliasSet,
     published_progress: Option<ClaimProgress>,
     period_ms: i64,
     interval_ms: i64,
@@ -181,6 +183,7 @@ impl StateExchange {
             connected_stations: Vec::new(),
             excused: AliasSet::new(),
             retired: AliasSet::new(),
+            unlocated: AliasSet::new(),
             published_progress: None,
             period_ms: MIN_PERIOD_MS,
             interval_ms: 0,
@@ -367,9 +370,7 @@ impl StateExchange {
             max_history_wait_ms: services.context.cycle_ms() / HISTORY_WAIT_DIVISOR,
             old_until: services.headers.find_old_until(now),
         };
-        // A state may have counted by a payload that is now corrupt.
-        let mut lost = archive.collect_lost();
-        services.headers.remove_known(&mut lost);
+        let lost = self.update_unlocated(archive, services);
         let mut progress = archive.claim_progress().clone();
         let bounds =
             self.horizons.compute_bounds(view, &progress, limits).filter(|_| has_compared).map(|bounds| ClaimBounds {
@@ -384,6 +385,17 @@ impl StateExchange {
         if has_compared && !services.links.is_empty() {
             self.publish_state(archive, services, view, progress);
         }
+    }
+
+    /// Returns the lost payloads that are no gaps of their own ground. A state may have counted by one of them.
+    fn update_unlocated(&mut self, archive: &mut Archive, services: &Services) -> AliasSet {
+        let mut lost = archive.collect_lost();
+        if !self.unlocated.is_empty() {
+            // A repaired payload is covered only once its header is copied.
+            lost.insert_all(&self.unlocated.intersection(&services.headers.collect_uncopied()));
+        }
+        self.unlocated = services.headers.select_unlocated(&lost);
+        self.unlocated.clone()
     }
 
     fn update_excused(&mut self, services: &mut Services) {

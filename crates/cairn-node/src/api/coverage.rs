@@ -127,14 +127,6 @@ pub fn build_coverage(
 ) -> AnswerCoverage {
     let now = matches.ranked_at;
     let marks = AreaMarks::new(&matches.scan.completeness, area.search_region(), fleet);
-    let station_claim = station_claim.map(|(bounds, gaps)| Completeness {
-        station: node,
-        since: find_latest_gap(gaps, area.search_region(), fleet.model.resolution)
-            .unwrap_or(UNLIMITED_SINCE)
-            .max(bounds.since),
-        through: bounds.through.min(now),
-        basis: Some(&bounds.basis),
-    });
     let (mut by_kind, mut queried_amounts, mut has_claims) = (BTreeMap::new(), Vec::new(), true);
     for coverage in &matches.ranking.coverage {
         let kind_index = usize::from(coverage.kind.0);
@@ -142,7 +134,14 @@ pub fn build_coverage(
         let needed_since = kind.find_needed_since(query_since, now);
         let claim = match fleet.get_role(node) {
             _ if kind.is_distinct && matches.unreadable_kinds.contains(Some(coverage.kind)) => None,
-            Some(Role::Station) => station_claim,
+            Some(Role::Station) => station_claim.map(|(bounds, gaps)| Completeness {
+                station: node,
+                since: find_latest_gap(gaps, area.search_region(), coverage.kind, fleet)
+                    .unwrap_or(UNLIMITED_SINCE)
+                    .max(bounds.since),
+                through: bounds.through.min(now),
+                basis: Some(&bounds.basis),
+            }),
             _ => marks.find_completeness(coverage.kind, needed_since),
         };
         queried_amounts.push(amounts[kind_index]);

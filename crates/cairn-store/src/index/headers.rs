@@ -180,5 +180,10 @@ pub fn read_completeness(connection: &Connection) -> Result<CompletenessMarks> {
 
 pub fn read_restored_headers(connection: &Connection) -> Result<RestoredHeaders> {
     let state: Vec<u8> = connection.query_row("SELECT state FROM header_state", [], |row| row.get(0))?;
-    Ok(RestoredHeaders { blocks: list_blocks(connection)?, marks: read_completeness(connection)?, state: state.into() })
+    Ok(RestoredHeaders {
+        blocks: list_blocks(connection)?,
+        marks: read_completeness(connection)?,
+        state: state.into(),
+        lacking: Vec::new(),
+    })
 }

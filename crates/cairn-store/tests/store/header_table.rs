@@ -1,9 +1,10 @@
 //! The table of headers that are stored independently of payloads.
 
+use std::fs;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cairn_model::completeness::{CompletenessMark, CompletenessMarks};
+use cairn_model::completeness::{CompletenessMark, CompletenessMarks, PendingHeaders, find_latest_gap};
 use cairn_model::fleet::Fleet;
 use cairn_model::gap::Bounds;
 use cairn_model::grid::{Cell, Position, Region};
@@ -14,7 +15,7 @@ use cairn_model::header_storage::{HeaderWrite, WrittenHeaders};
 use cairn_model::item::CHUNK_BYTES;
 use cairn_model::observation::Metadata;
 use cairn_model::transfer::TransferClass;
-use cairn_model::value::Kind;
+use cairn_model::value::{Kind, KindId};
 use cairn_store::{Store, repair_directory};
 use prost::Message as _;
 
@@ -388,6 +389,76 @@ fn a_rebuild_keeps_the_pending_headers_of_a_station_with_their_signatures() {
         let (written, _) = relay_block(&station, &peer, word);
         assert_eq!((written.headers, written.has_rejections), (vec![word], false));
     }
+}
+
+fn list_sequences(list: &[PendingHeaders]) -> Vec<u32> {
+    let sets = list.iter().map(|pending| pending.aliases.to_set().unwrap());
+    sets.flat_map(|aliases| Vec::from_iter(aliases.iter())).map(|alias| alias.sequence).collect()
+}
+
+fn delete_index(disk: &Disk) {
+    ["", "-wal", "-shm"]
+        .iter()
+        .for_each(|suffix| _ = fs::remove_file(disk.path().join(format!("index.sqlite{suffix}"))));
+}
+
+#[test]
+fn a_station_that_loses_its_index_knows_the_pending_headers_until_it_has_them_or_their_payloads() {
+    // A directory of release 0.5.0 has no log until its next start.
+    for is_upgraded in [false, true] {
+        let (disk, samples) = (Disk::new(STATION), [0, 1, 2].map(|sequence| Sample::new(sequence, 100)));
+        let station = disk.open_store();
+        receive_envelopes(&station, samples.iter().map(|sample| &sample.envelope.as_bytes()[..]));
+        receive_sample(&station, &samples[0]).unwrap();
+        drop(station);
+        if is_upgraded {
+            fs::remove_file(disk.path().join("pending-headers")).unwrap();
+        }
+        assert_eq!(disk.restore_store().1.headers.lacking, []);
+        delete_index(&disk);
+        let (station, restored) = disk.restore_store();
+        assert_eq!(list_sequences(&restored.headers.lacking), [1, 2]);
+        let gaps = [restored.headers.lacking[0].extent.clone()];
+        assert!(find_latest_gap(&gaps, &Region::from_iter([get_cell()]), KindId(0), &create_fleet()).is_some());
+
+        receive_envelopes(&station, [&samples[1].envelope.as_bytes()[..]]);
+        receive_sample(&station, &samples[2]).unwrap();
+        drop(station);
+        assert_eq!(disk.restore_store().1.headers.lacking, []);
+    }
+}
+
+#[test]
+fn the_log_of_pending_headers_stays_small_and_loses_only_a_damaged_frame() {
+    let (disk, samples) = (Disk::new(STATION), [0, 64].map(|sequence| Sample::new(sequence, 100)));
+    let (station, path) = (disk.open_store(), disk.path().join("pending-headers"));
+    for sample in samples.iter().cycle().take(2000) {
+        receive_envelopes(&station, [&sample.envelope.as_bytes()[..]]);
+    }
+    assert!(fs::metadata(&path).unwrap().len() < 70_000);
+    drop(station);
+    drop(disk.open_store());
+    invert_byte(&path, 20);
+    delete_index(&disk);
+    assert_eq!(list_sequences(&disk.restore_store().1.headers.lacking), [64]);
+}
+
+#[test]
+fn a_station_locates_a_payload_that_it_has_removed_as_corrupt() {
+    let (disk, sample) = (Disk::new(STATION), Sample::new(5, 100));
+    let station = disk.open_store();
+    receive_sample(&station, &sample).unwrap();
+    disk.corrupt_byte(&sample, 0);
+    assert!(station.open_verified_payload(sample.envelope.id()).is_err());
+    let located = write_headers(&station, HeaderWrite::LocateLosses { aliases: create_set([4, 5]) }).located;
+    assert_eq!(list_sequences(&located), [5]);
+    let (gaps, fleet) = ([located[0].extent.clone()], create_fleet());
+    let distant_cell = Cell::from_position(Position::from_degrees(10.0, 10.0).unwrap(), fleet.model.resolution);
+    let find_gap = |cell, kind| find_latest_gap(&gaps, &Region::from_iter([cell]), KindId(kind), &fleet);
+    assert_eq!(find_gap(get_cell(), 0), Some(create_metadata(5).captured_at));
+    assert_eq!([find_gap(distant_cell, 0), find_gap(get_cell(), 1)], [None; 2]);
+    drop(station);
+    assert_eq!(disk.restore_store().1.headers.lacking, located);
 }
 
 #[test]

@@ -9,6 +9,7 @@ use super::{DELETION_BLOCK_COUNT, HeaderTable, TableChange, is_retracted};
 use crate::headers::claims::{Claims, Omissions};
 use crate::headers::index::IndexedBlock;
 use crate::headers::obsolete::{Pruning, iter_obsolete_gaps, select_obsolete_bits};
+use crate::headers::pending::Entry;
 use crate::headers::rules::HeaderRules;
 use crate::headers::scope::Priority;
 
@@ -177,6 +178,13 @@ impl HeaderTable {
             if !is_retracted(*key, &block, rules) {
                 self.claims.record_deletion(&block, &self.scope, rules);
                 has_deletions = true;
+            }
+            // A satellite's other old headers have come from a station.
+            let may_be_new = self.clock_read_at.is_none_or(|now| block.latest_at >= rules.get_retention_start(now))
+                || self.retracted.exempt().get_word(key.stream, key.index) != 0;
+            if matches!(self.claims, Claims::Satellite(_)) && may_be_new {
+                let entry = Entry::from_block(*key, &block, &AliasSet::new(), self.renumbered_kinds.0 != 0, rules);
+                entry.into_iter().for_each(|entry| self.deleted.insert_entry(entry, rules));
             }
             if matches!(self.claims, Claims::Station(_)) {
                 self.comparison.record_deletion(*key, &block, rules);

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::{Buf, BufMut, Bytes};
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet, StreamId};
-use cairn_model::completeness::{AreaMarks, ClaimBounds, Completeness, CompletenessMarks, UNLIMITED_SINCE};
+use cairn_model::completeness::{
+    AreaMarks, ClaimBounds, Completeness, CompletenessMarks, PendingHeaders, UNLIMITED_SINCE, hash_kind_names,
+};
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::gap::Bounds;
 use cairn_model::grid::{Cell, Position, Region, Resolution, Tile};
@@ -101,6 +103,12 @@ impl Capture {
         if manifest.model.is_distinct(Some(self.entry.kind)) { self.site } else { self.covered_site }
     }
 
+    pub fn to_pending(self, manifest: &Fleet) -> PendingHeaders {
+        let (key, mut block) = (BlockKey::from_alias(self.entry.alias), HeaderBlock::default());
+        block.insert_entry(&self.entry);
+        PendingHeaders::from_block(key, &block, block.get_member_bits(), &hash_kind_names(manifest), RESOLUTION)
+    }
+
     fn to_item(self, manifest: &Fleet) -> Item {
         let position = get_position(self.get_item_site(manifest));
         Item {
@@ -142,6 +150,8 @@ pub struct TestNode {
     pub written_at: Timestamp,
     /// Received envelopes of this alias fail verification.
     pub rejected_alias: Option<Alias>,
+    /// See [`RestoredHeaders::lacking`].
+    pub lacking: Vec<PendingHeaders>,
     storage_bytes: u64,
     pub marks: CompletenessMarks,
     state: Bytes,
@@ -233,6 +243,7 @@ impl TestFleet {
             is_catching_up: false,
             has_failing_disk: false,
             rejected_alias: None,
+            lacking: Vec::new(),
             storage_bytes: 1 << 32,
             marks: CompletenessMarks::default(),
             state: Bytes::new(),
@@ -289,7 +300,12 @@ impl TestFleet {
         self.list_peers(id).into_iter().for_each(|peer| self.close_link(id, peer));
         let (now, node) = (self.get_clock(id), &mut self.nodes[id.index()]);
         let blocks = node.blocks.clone().into_iter().collect();
-        let restored = RestoredHeaders { blocks, marks: node.marks.clone(), state: node.state.clone() };
+        let restored = RestoredHeaders {
+            blocks,
+            marks: node.marks.clone(),
+            state: node.state.clone(),
+            lacking: node.lacking.clone(),
+        };
         let is_station = ROLES[id.index()] == Role::Station;
         let archived = node.collect_live().iter().filter(|_| is_station).collect();
         node.exchange = create_exchange(id, node.storage_bytes, &node.manifest, restored, &archived);
@@ -365,6 +381,12 @@ impl TestFleet {
         let (now, node) = (self.get_clock(id), &mut self.nodes[id.index()]);
         node.insert_payload(alias);
         node.exchange.add_payload(&self.captures[&alias].to_item(&node.manifest), source, now);
+    }
+
+    pub fn corrupt_payload(&mut self, id: NodeId, alias: Alias) {
+        let node = self.get_node(id);
+        node.payloads.remove(alias);
+        node.exchange.record_lost_payload(alias);
     }
 
     /// As [`Self::store_payload`], for a payload that may have overtaken its group.
@@ -540,6 +562,9 @@ impl TestFleet {
                 written.omitted_until = omitted.map(|alias| self.captures[&alias].entry.captured_at).max();
             }
             HeaderWrite::ListHeld { aliases } => written.listed = aliases.intersection(&node.payloads),
+            HeaderWrite::LocateLosses { aliases } => {
+                written.located = aliases.iter().map(|alias| self.captures[&alias].to_pending(&node.manifest)).collect()
+            }
             HeaderWrite::Update { deletions, pruned, marks, state } => {
                 for key in deletions {
                     node.blocks.remove(&key);

@@ -4,6 +4,7 @@ mod floods;
 mod grouping;
 mod harness;
 mod history;
+mod losses;
 mod pending;
 mod random_claims;
 mod renumbering;

@@ -21,7 +21,7 @@ fn send_holes(fleet: &mut TestFleet, site: u32, count: usize) -> Vec<Alias> {
 }
 
 /// Returns whether the own answers of `station`, and then those of a robot that declares `site` there, lack history.
-fn check_history(fleet: &mut TestFleet, station: NodeId, site: u32) -> [bool; 2] {
+pub fn check_history(fleet: &mut TestFleet, station: NodeId, site: u32) -> [bool; 2] {
     // An earlier claim with the whole history counts for a cycle.
     fleet.now += 2 * fleet.manifest.cycle_ms;
     fleet.set_interest(ROVER, site, Some(site));
@@ -29,9 +29,9 @@ fn check_history(fleet: &mut TestFleet, station: NodeId, site: u32) -> [bool; 2]
     [has_gap(fleet, station, site), fleet.find_completeness(ROVER, site, HOLE).unwrap().lacks_history(None)]
 }
 
-fn has_gap(fleet: &TestFleet, station: NodeId, site: u32) -> bool {
+pub fn has_gap(fleet: &TestFleet, station: NodeId, site: u32) -> bool {
     let gaps = fleet.nodes[station.index()].exchange.gaps();
-    find_latest_gap(gaps, &get_region(site), fleet.manifest.model.resolution).is_some()
+    find_latest_gap(gaps, &get_region(site), HOLE, &fleet.manifest).is_some()
 }
 
 /// Returns 2,000 holes at site 3, of which the station's table has had to delete most. The scout is not heard again.

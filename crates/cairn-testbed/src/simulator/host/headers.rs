@@ -7,7 +7,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use cairn_core::driver::Event;
 use cairn_model::Timestamp;
-use cairn_model::completeness::AreaMarks;
+use cairn_model::completeness::{AreaMarks, PendingHeaders, hash_kind_names};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::grid::{CellMask, Region};
 use cairn_model::header_block::BlockKey;
@@ -112,6 +112,18 @@ impl<'a> Host<'a> {
                 listed.extend(self.store.load_items(&aliases).iter().map(|item| item.alias));
                 WrittenHeaders { listed, ..Default::default() }
             }),
+            HeaderWrite::LocateLosses { aliases } => {
+                let fleet = self.view.get_fleet();
+                let locate_loss = |alias| {
+                    let (key, bits) = (BlockKey::from_alias(alias), AliasWord::from_alias(alias).bits);
+                    let block = self
+                        .environment
+                        .header_catalog
+                        .build_block(key, BlockBits { headers: bits, ..Default::default() });
+                    PendingHeaders::from_block(key, &block, bits, &hash_kind_names(fleet), fleet.model.resolution)
+                };
+                Some(WrittenHeaders { located: aliases.iter().map(locate_loss).collect(), ..Default::default() })
+            }
             HeaderWrite::Update { deletions, pruned, marks, state } => {
                 let (table, catalog) = (self.store.headers_mut(), &self.environment.header_catalog);
                 table.apply_update(&deletions, marks, state);
@@ -198,7 +210,7 @@ impl<'a> Host<'a> {
     pub(super) fn restore_headers(&self) -> RestoredHeaders {
         let (table, catalog) = (self.store.headers(), &self.environment.header_catalog);
         let blocks = table.list_blocks().into_iter().map(|(key, bits)| (key, catalog.build_block(key, bits))).collect();
-        RestoredHeaders { blocks, marks: table.marks().clone(), state: table.state().clone() }
+        RestoredHeaders { blocks, marks: table.marks().clone(), state: table.state().clone(), lacking: Vec::new() }
     }
 
     /// Returns what the table has of `item`, as a block with at most one member.
