@@ -1,6 +1,6 @@
 //! A robot's download budget.
 
-use axum::Json;
+use axum::{Extension, Json};
 use cairn_client::{DownloadBudget, DownloadLimit};
 use cairn_core::driver::{BudgetChange, RequestError};
 
@@ -8,6 +8,7 @@ use super::Api;
 use super::convert::convert_time;
 use super::extract::JsonBody;
 use super::problem::ApiResult;
+use super::write_order::{Setting, Writer};
 use crate::NodeError;
 
 /// Get the robot's download budget, and what it has received today
@@ -31,18 +32,22 @@ pub async fn get_download_budget(api: Api) -> ApiResult<Json<DownloadBudget>> {
     responses((status = 200, description = "Durable", body = DownloadBudget)))]
 pub async fn put_download_budget(
     api: Api,
+    Extension(writer): Extension<Writer>,
     JsonBody(limit): JsonBody<DownloadLimit>,
 ) -> ApiResult<Json<DownloadBudget>> {
     let change =
         limit.bytes_per_day.map_or(BudgetChange::NoLimit, |bytes_per_day| BudgetChange::Limit { bytes_per_day });
-    api.node.change_download_budget(change).await?;
-    get_download_budget(api).await
+    commit_change(api, &writer, change).await
 }
 
 /// Return to the download budget of the configuration
 #[utoipa::path(delete, path = "/v1/download-budget",
     responses((status = 200, description = "Durable", body = DownloadBudget)))]
-pub async fn delete_download_budget(api: Api) -> ApiResult<Json<DownloadBudget>> {
-    api.node.change_download_budget(BudgetChange::Reset).await?;
+pub async fn delete_download_budget(api: Api, Extension(writer): Extension<Writer>) -> ApiResult<Json<DownloadBudget>> {
+    commit_change(api, &writer, BudgetChange::Reset).await
+}
+
+async fn commit_change(api: Api, writer: &Writer, change: BudgetChange) -> ApiResult<Json<DownloadBudget>> {
+    writer.lock_setting(Setting::DownloadBudget).await?.commit_write(api.node.change_download_budget(change)).await?;
     get_download_budget(api).await
 }

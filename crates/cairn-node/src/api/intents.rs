@@ -4,8 +4,8 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::http::StatusCode;
+use axum::{Extension, Json};
 use cairn_client::{Intent, IntentList, Position};
 use cairn_core::driver::{self, RequestError};
 use cairn_model::alias::AliasSet;
@@ -24,6 +24,7 @@ use super::extract::{JsonBody, Segment, check_depth};
 use super::missing::parse_id_prefix;
 use super::problem::{ApiError, ApiResult};
 use super::target::{Target, parse_kinds};
+use super::write_order::{Setting, Writer};
 use crate::NodeError;
 
 const MAX_NAME_BYTES: usize = 128;
@@ -36,6 +37,7 @@ const MAX_ID_COUNT: usize = 256;
     responses((status = 200, description = "Durable", body = Intent)))]
 pub async fn put_intent(
     api: Api,
+    Extension(writer): Extension<Writer>,
     Segment(name): Segment,
     JsonBody(mut intent): JsonBody<Intent>,
 ) -> ApiResult<Json<Intent>> {
@@ -51,6 +53,7 @@ pub async fn put_intent(
         return Err(ApiError::for_field("probability", probability, "expected a number above 0 and at most 1"));
     }
     check_readable(&intent)?;
+    let lock = writer.lock_setting(Setting::Intent(name.clone())).await?;
     let fleet = api.node.get_snapshot().fleet.clone();
     let kinds = parse_kinds(&fleet, intent.kinds.as_deref())?.map_or(KindSet::ALL, KindSet::from_iter);
     let (request, ids) = (intent.clone(), intent.ids.clone());
@@ -67,7 +70,7 @@ pub async fn put_intent(
         expires_at: intent.expires_at.map(jiff::Timestamp::as_millisecond),
         document: serde_json::to_vec(&intent).expect("an intent is valid JSON").into(),
     };
-    api.node.declare_intent(declared).await?;
+    lock.commit_write(api.node.declare_intent(declared)).await?;
     Ok(Json(intent))
 }
 
@@ -167,8 +170,13 @@ pub async fn list_intents(api: Api) -> ApiResult<Json<IntentList>> {
 /// Withdraw an intent
 #[utoipa::path(delete, path = "/v1/intents/{name}", params(("name" = String, Path)),
     responses((status = 204, description = "Durably withdrawn")))]
-pub async fn delete_intent(api: Api, Segment(name): Segment) -> ApiResult<StatusCode> {
-    api.node.withdraw_intent(name).await?;
+pub async fn delete_intent(
+    api: Api,
+    Extension(writer): Extension<Writer>,
+    Segment(name): Segment,
+) -> ApiResult<StatusCode> {
+    let lock = writer.lock_setting(Setting::Intent(name.clone())).await?;
+    lock.commit_write(api.node.withdraw_intent(name)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -176,10 +184,14 @@ pub async fn delete_intent(api: Api, Segment(name): Segment) -> ApiResult<Status
 ///
 /// The newest plausible position counts, whether from here or from a capture.
 #[utoipa::path(put, path = "/v1/position", request_body = Position, responses((status = 204, description = "Durable")))]
-pub async fn put_position(api: Api, JsonBody(position): JsonBody<Position>) -> ApiResult<StatusCode> {
+pub async fn put_position(
+    api: Api,
+    Extension(writer): Extension<Writer>,
+    JsonBody(position): JsonBody<Position>,
+) -> ApiResult<StatusCode> {
     let position = cairn_model::grid::Position::from_degrees(position.lat, position.lon).map_err(FieldError::from)?;
     check_position(position).map_err(|error| ApiError::for_field("lat", 0, error))?;
-    api.node.report_position(position).await?;
+    writer.lock_setting(Setting::Position).await?.commit_write(api.node.report_position(position)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

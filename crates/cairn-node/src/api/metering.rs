@@ -2,12 +2,14 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use axum::body::{Body, HttpBody};
 use axum::response::Response;
 use bytes::Bytes;
 use hyper::body::{Frame, SizeHint};
+use parking_lot::Mutex;
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::server::TlsStream;
@@ -77,7 +79,8 @@ impl HttpBody for MeteredBody {
 }
 
 pub struct MeteredStream {
-    pub stream: TcpStream,
+    /// The connection's [`super::write_order::Writer`] also reads its state.
+    pub stream: Arc<Mutex<TcpStream>>,
     pub connection: Connection,
 }
 
@@ -88,9 +91,9 @@ impl Drop for MeteredStream {
 }
 
 impl AsyncRead for MeteredStream {
-    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let filled_bytes = buffer.filled().len();
-        let poll = Pin::new(&mut self.stream).poll_read(context, buffer);
+        let poll = Pin::new(&mut *self.stream.lock()).poll_read(context, buffer);
         self.connection.record_read(buffer.filled().len() - filled_bytes);
         poll
     }
@@ -101,12 +104,8 @@ impl AsyncWrite for MeteredStream {
         self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
 
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        slices: &[IoSlice],
-    ) -> Poll<io::Result<usize>> {
-        let poll = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
+    fn poll_write_vectored(self: Pin<&mut Self>, context: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
+        let poll = Pin::new(&mut *self.stream.lock()).poll_write_vectored(context, slices);
         match poll {
             Poll::Ready(Ok(length)) => self.connection.record_write(Some(length)),
             Poll::Ready(Err(_)) => {}
@@ -119,16 +118,16 @@ impl AsyncWrite for MeteredStream {
         true
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         // The server does not read while a request is being handled, but it flushes each time that its task runs.
-        if let Poll::Ready(Ok(0) | Err(_)) = self.stream.poll_peek(context, &mut ReadBuf::new(&mut [0])) {
+        if let Poll::Ready(Ok(0) | Err(_)) = self.stream.lock().poll_peek(context, &mut ReadBuf::new(&mut [0])) {
             self.connection.record_end_of_input();
         }
-        Pin::new(&mut self.stream).poll_flush(context)
+        Pin::new(&mut *self.stream.lock()).poll_flush(context)
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.stream.lock()).poll_shutdown(context)
     }
 }
 

@@ -49,6 +49,7 @@ mod target;
 mod tls;
 mod tokens;
 mod watch;
+mod write_order;
 
 use std::sync::Arc;
 

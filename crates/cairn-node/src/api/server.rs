@@ -25,6 +25,7 @@ use tokio_util::either::Either;
 use super::connections::ConnectionTable;
 use super::metering::{MeteredStream, MeteredTlsStream, meter_response};
 use super::tls::ApiCertificate;
+use super::write_order::{OrderingListener, Writer};
 use crate::NodeHandle;
 use crate::config::Config;
 
@@ -84,9 +85,9 @@ impl Server {
         let mut stall_checks = tokio::time::interval(STALL_CHECK_INTERVAL);
         stall_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let background_task = tokio::spawn(self.background_task);
-        let mut waiting_stream = None;
+        let (listener, mut waiting_stream) = (OrderingListener::new(listener), None);
         loop {
-            if let Some(stream) = waiting_stream.take_if(|_| tasks.len() < self.max_connection_count) {
+            if let Some((stream, writer)) = waiting_stream.take_if(|_| tasks.len() < self.max_connection_count) {
                 let (router, tls, watcher) = (self.router.clone(), self.tls.clone(), graceful.watcher());
                 let connection = self.table.add_connection();
                 tasks.spawn(async move {
@@ -94,7 +95,7 @@ impl Server {
                     tokio::select! {
                         biased;
                         () = connection.wait_until_closing() => tracing::debug!("closed an idle or slow API connection"),
-                        result = serve_connection(stream, router, tls, watcher) => tracing::trace!(?result, "an API connection ended"),
+                        result = serve_connection(stream, writer, router, tls, watcher) => tracing::trace!(?result, "an API connection ended"),
                     }
                 });
             } else if waiting_stream.is_some() {
@@ -105,8 +106,8 @@ impl Server {
                 Some(_) = tasks.join_next() => {}
                 _ = stall_checks.tick(), if !tasks.is_empty() => self.table.close_stalled(),
                 () = tokio::time::sleep(ROOM_RETRY_DELAY), if waiting_stream.is_some() => {}
-                result = listener.accept(), if waiting_stream.is_none() => match result {
-                    Ok((stream, _)) => waiting_stream = Some(stream),
+                result = listener.accept_connection(), if waiting_stream.is_none() => match result {
+                    Ok(accepted) => waiting_stream = Some(accepted),
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept an API connection");
                         tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
@@ -124,11 +125,12 @@ impl Server {
 
 async fn serve_connection(
     stream: MeteredStream,
+    writer: Writer,
     router: Router,
     tls: Option<TlsAcceptor>,
     watcher: Watcher,
 ) -> Result<()> {
-    stream.stream.set_nodelay(true)?;
+    stream.stream.lock().set_nodelay(true)?;
     let connection = stream.connection.clone();
     let stream = match tls {
         Some(acceptor) => Either::Left(MeteredTlsStream(timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??)),
@@ -138,6 +140,7 @@ async fn serve_connection(
     let service = service_fn(move |mut request: Request<Incoming>| {
         let (connection, request_guard) = (connection.clone(), connection.begin_request());
         request.extensions_mut().insert(connection.clone());
+        request.extensions_mut().insert(writer.clone());
         router.call(request).map_ok(move |response| {
             if response.status() != StatusCode::UNAUTHORIZED {
                 connection.mark_accepted();
