@@ -6,7 +6,8 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
-from cairn_client.models import Answer
+import pytest
+from cairn_client.models import Answer, Arrivals
 
 from support import REPOSITORY
 
@@ -44,6 +45,15 @@ def test_the_python_check_gives_the_expected_reasons() -> None:
         result = Answer.model_validate(build_answer(case)).check_limits(max_age_s=10800, **case.get("limits", {}))
         assert [shortfall.reason for shortfall in result.shortfalls] == case["expected"], case
         assert bool(result) == (case["expected"] == [])
+
+
+@pytest.mark.parametrize("flags", [{}, {"reset": True}, {"catching_up": True}])
+def test_a_reset_or_catching_up_in_a_watch_fails_the_check_until_the_next_query(flags: dict[str, bool]) -> None:
+    answer = Answer.model_validate(build_answer({}))
+    for members in (flags, {}):
+        answer.apply_changes(Arrivals.model_validate({"features": [], "truncated": False} | members))
+        assert answer.catching_up == ("catching_up" in members)
+        assert bool(answer.check_limits(max_age_s=10800)) == (not flags)
 
 
 def test_the_cpp_check_gives_the_expected_reasons(tmp_path: Path) -> None:

@@ -172,6 +172,24 @@ mod tests {
     }
 
     #[test]
+    fn a_reset_or_catching_up_in_a_watch_fails_the_check_until_the_next_query() {
+        let document: Value = serde_json::from_str(include_str!("../../../clients/limit_cases.json")).unwrap();
+        for (reset, catching_up) in [(false, false), (true, false), (false, true)] {
+            let mut answer: Answer = from_value(document["answer"].clone()).unwrap();
+            let mut changes = document["answer"].clone();
+            for (reset, catching_up) in [(reset, catching_up), (false, false)] {
+                let members =
+                    json!({"cursor": "", "removed": [], "pending": [], "reset": reset, "catching_up": catching_up});
+                replace_members(&mut changes, &members);
+                answer.apply_changes(from_value(changes.clone()).unwrap());
+                assert_eq!(answer.catching_up, catching_up);
+            }
+            let result = answer.check_limits(&AnswerLimits::new(Duration::from_secs(10_800)));
+            assert_eq!(result.is_err(), reset || catching_up);
+        }
+    }
+
+    #[test]
     fn each_shared_case_has_its_expected_reasons() {
         let document: Value = serde_json::from_str(include_str!("../../../clients/limit_cases.json")).unwrap();
         for case in document["cases"].as_array().unwrap() {

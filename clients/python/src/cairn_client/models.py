@@ -178,6 +178,11 @@ class KindCoverage(BaseModel):
     """The operator has declared older observations obsolete, so they may be absent. None if it is unlimited."""
     known: KnownAmount = KnownAmount()
 
+    def _clear_claim(self) -> None:
+        self.complete_since = self.complete_through = self.complete_station = None
+        self.unheard_stations = self.complete_delay_s = None
+        self.lacks_history = self.distinct
+
 
 class FeatureCollection(BaseModel, Generic[PropertiesT]):
     features: list[Feature[PropertiesT]]
@@ -218,6 +223,8 @@ class Arrivals(Matches):
     """The ids that have left the answer: retracted, superseded, evicted, or made redundant."""
     reset: bool = False
     """The lists are the whole answer, and every earlier entry is void."""
+    catching_up: bool = False
+    """The node is a station that may not yet hold all that it should, so the changes may drop entries that exist."""
 
     @property
     def has_changes(self) -> bool:
@@ -271,7 +278,14 @@ class Answer(Matches):
         return CheckResult(list(iter_shortfalls(self, max_age_s, kinds, min_history_s, shares, min_estimated_recall)))
 
     def apply_changes(self, changes: Arrivals) -> None:
-        """Update the lists and `cursor` from a watch. The lists lose their order, and `coverage` stays."""
+        """Update the lists, `catching_up` and `cursor` from a watch. The lists lose their order.
+
+        `coverage` stays, but loses its claims with `reset` or `catching_up`: `check_limits` then needs a new query.
+        """
+        if changes.reset or changes.catching_up:
+            for coverage in self.coverage.values():
+                coverage._clear_claim()
+        self.catching_up = changes.catching_up
         void_ids = {header.id for header in changes.observations + changes.pending_observations}.union(changes.removed)
         for entries, additions in [(self.features, changes.features), (self.pending, changes.pending)]:
             kept = [entry for entry in entries if not changes.reset and entry.properties.id not in void_ids]

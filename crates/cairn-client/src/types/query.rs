@@ -130,6 +130,9 @@ pub struct Arrivals {
     pub cursor: String,
     /// `features` and `pending` are the whole answer, and every earlier entry is void. It follows a restart, for example.
     pub reset: bool,
+    /// The node is a station that may not yet hold all that it should, so the changes may drop entries that exist.
+    #[serde(default)]
+    pub catching_up: bool,
     /// The ids that have left the answer: retracted, superseded, evicted, or made redundant.
     pub removed: Vec<String>,
     /// The answer's whole `missing`, if the request includes it and it has changed.
@@ -252,6 +255,14 @@ pub struct KindCoverage {
     pub known: KnownAmount,
 }
 
+impl KindCoverage {
+    fn clear_claim(&mut self) {
+        (self.complete_since, self.complete_through, self.complete_station) = (None, None, None);
+        (self.unheard_stations, self.complete_delay_s) = (None, None);
+        self.lacks_history = self.distinct;
+    }
+}
+
 /// What the fleet is known to have of the queried ground and one kind, the payloads on board included.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct KnownAmount {
@@ -320,8 +331,13 @@ impl Answer {
         entries.filter(move |entry| entry.superseded_by.iter().all(|id| future_ids.contains(id)))
     }
 
-    /// Updates the lists and `cursor` from a watch. The lists lose their order, and `coverage` stays.
+    /// Updates the lists, `catching_up` and `cursor` from a watch. The lists lose their order. `coverage` stays, but loses its
+    /// claims with `reset` or `catching_up`, so that [`Self::check_limits`] fails until the next query.
     pub fn apply_changes(&mut self, changes: Arrivals) {
+        if changes.reset || changes.catching_up {
+            self.coverage.values_mut().for_each(KindCoverage::clear_claim);
+        }
+        self.catching_up = changes.catching_up;
         let changed_ids = changes.features.iter().chain(&changes.pending).map(|feature| &feature.id);
         let void_ids: BTreeSet<_> = changed_ids.chain(&changes.removed).collect();
         for list in [&mut self.features, &mut self.pending] {

@@ -20,6 +20,7 @@ use self::changes::{ChangeFinder, Changes};
 pub use self::ground_cache::GroundCache;
 use self::ground_cache::WatchedGround;
 use super::answer_cursor::{AnswerCursor, RequestHash, hash_request};
+use super::archive::CatchUpCheck;
 use super::concurrency::WorkMeter;
 use super::connections::Connection;
 use super::extract::JsonBody;
@@ -72,12 +73,13 @@ pub async fn watch_area(
         let watch = check.watch;
         check = run_check(&api, &connection, |_| Ok(watch)).await?;
     }
-    let Check { watch, changes, included, cursor_text, .. } = check;
+    let Check { watch, changes, included, cursor_text, is_catching_up, .. } = check;
     let summary = Arrivals {
         r#type: GeoJsonType::FeatureCollection,
         truncated: changes.matches.ranking.is_truncated || included.is_truncated,
         cursor: cursor_text,
         reset: changes.is_reset,
+        catching_up: is_catching_up,
         removed: changes.removed_ids.iter().map(ToString::to_string).collect(),
         missing: included.missing,
         cells: included.cells,
@@ -117,6 +119,7 @@ struct Check {
     included: IncludedMembers,
     included_duration: Duration,
     cursor_text: String,
+    is_catching_up: bool,
 }
 
 impl Watch {
@@ -168,6 +171,7 @@ impl Watch {
     /// Finds the changes since the cursor, and advances it.
     fn check_for_changes(mut self, context: &Context) -> ApiResult<Check> {
         let node = &context.node;
+        let catch_up_check = CatchUpCheck::start(node);
         let fleet = node.get_snapshot().fleet.clone();
         let rules = context.cursor_history.get_rules(&fleet);
         self.query.kinds = parse_kinds(&fleet, self.request.kinds.as_deref())?;
@@ -207,6 +211,7 @@ impl Watch {
             changes,
             included,
             included_duration,
+            is_catching_up: catch_up_check.is_read_partial(node) || node.get_snapshot().is_catching_up,
         })
     }
 }

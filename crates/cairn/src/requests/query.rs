@@ -9,6 +9,8 @@ use super::arguments::{Included, Target, TimeArgument};
 use crate::connection::Connection;
 use crate::output::{Output, format_age, format_bytes, format_table, format_time};
 
+pub const CATCHING_UP_NOTE: &str = "This station is catching up, and may lack observations.";
+
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -180,6 +182,6 @@ pub fn format_answer(answer: &Answer) -> String {
         ),
     ]);
     sections.extend(answer.truncated.then(|| "Truncated: the node holds more than the limits allow.".into()));
-    sections.extend(answer.catching_up.then(|| "This station is catching up, and may lack observations.".into()));
+    sections.extend(answer.catching_up.then(|| CATCHING_UP_NOTE.into()));
     sections.join("\n\n")
 }

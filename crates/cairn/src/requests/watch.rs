@@ -7,7 +7,7 @@ use cairn_client::{Arrivals, Client, Select, WatchRequest};
 use cairn_node::config::Scope;
 
 use super::arguments::{Included, Target};
-use super::query::{format_included, format_observations};
+use super::query::{CATCHING_UP_NOTE, format_included, format_observations};
 use crate::connection::Connection;
 use crate::output::Output;
 use crate::signals::run_until_signal;
@@ -81,5 +81,6 @@ fn format_arrivals(arrivals: &Arrivals) -> String {
     if arrivals.truncated {
         sections.push("Truncated: the answer has more entries than one response lists.".into());
     }
+    sections.extend(arrivals.catching_up.then(|| CATCHING_UP_NOTE.into()));
     sections.join("\n\n")
 }

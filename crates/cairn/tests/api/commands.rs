@@ -6,6 +6,7 @@ use std::process::Command;
 use std::thread;
 use std::time::{Duration, SystemTime};
 
+use cairn_model::fleet::Role;
 use cairn_node::config::Scope;
 use serde_json::{Value, json};
 
@@ -162,4 +163,16 @@ fn footprints_routes_and_corrections_pass_through_the_commands() {
     assert_eq!((&rows[0]["superseded_by"], &rows[1]["supersedes"]), (&second_id, &first_id));
     assert_eq!(rows[1]["footprint"], r#"{"type":"LineString","coordinates":[[-149.96,68.02],[-149.94,68.02]]}"#);
     assert_eq!(rows[1]["width_m"], "2.0");
+}
+
+#[test]
+fn a_watch_says_that_a_station_is_catching_up() {
+    for (role, is_catching_up) in [(Role::Station, true), (Role::Robot, false)] {
+        let mut node = TestNode::start_with(role, |_| {});
+        let answer = run_for_json(&node, "query --area valley");
+        node.restart_daemon();
+        let watch = format!("watch --area valley --once --cursor {}", answer["cursor"].as_str().unwrap());
+        assert_eq!(run_for_json(&node, &watch)["catching_up"], is_catching_up);
+        assert_eq!(run_cairn(&node, &watch).unwrap().contains("is catching up"), is_catching_up);
+    }
 }
