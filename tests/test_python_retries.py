@@ -1,12 +1,16 @@
 """What the Python client sends, and to whom, as seen by a local HTTP server."""
 
+import argparse
 import json
+import socket
 import threading
+import time
 from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
-from cairn_client import Client
+from cairn_client import Client, TransportError
+from cairn_client.connection import create_client
 
 Recording = tuple[str, list[dict[str, object]]]
 
@@ -46,3 +50,16 @@ def test_no_loopback_address_uses_a_proxy(recording: Recording, monkeypatch: pyt
     monkeypatch.setenv("http_proxy", "http://127.0.0.2:1")
     Client(url, "token", retry_count=0).watch_area("valley", timeout_s=0)
     assert len(bodies) == 1
+
+
+def test_a_command_retries_for_its_whole_retry_timeout(monkeypatch: pytest.MonkeyPatch) -> None:
+    delays_s: list[float] = []
+    monkeypatch.setattr(time, "sleep", delays_s.append)
+    monkeypatch.setattr(time, "monotonic", lambda: sum(delays_s))
+    with socket.socket() as refusing_socket:
+        refusing_socket.bind(("127.0.0.1", 0))
+        url = f"http://127.0.0.1:{refusing_socket.getsockname()[1]}"
+        options = argparse.Namespace(url=url, token="token", config=None, ca_certificate=None)
+        with create_client(options, "read", retry_timeout_s=60) as client, pytest.raises(TransportError):
+            client.get_status()
+    assert sum(delays_s) == pytest.approx(60)

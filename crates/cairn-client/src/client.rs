@@ -62,6 +62,11 @@ impl Client {
         #[allow(deprecated, reason = "the project uses ring, which lacks post-quantum key exchange")]
         rustls::crypto::ring::default_provider().install_default().ok();
         let mut builder = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none());
+        // By default, the kernel would end an upload to a stalled node after 30 s, whatever `options.timeout` is.
+        #[cfg(target_os = "linux")]
+        {
+            builder = builder.tcp_user_timeout(None);
+        }
         // Plain HTTP must not depend on, or spend time loading, the system's certificate store.
         if base_url.scheme() == "http" || options.root_certificates_pem.is_some() {
             let pem = options.root_certificates_pem.unwrap_or_default();

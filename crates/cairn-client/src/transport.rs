@@ -70,12 +70,13 @@ impl Transport {
                 Ok(response) => return Ok(response),
                 Err(failure) => failure,
             };
-            let delay = backoff.max(retry_after);
             let elapsed = first_failure_at.get_or_insert_with(Instant::now).elapsed();
-            if !error.is_transient() || remaining_count == 0 || elapsed.saturating_add(delay) > self.retry_timeout {
+            let remaining_time = self.retry_timeout.saturating_sub(elapsed);
+            if !error.is_transient() || remaining_count == 0 || retry_after >= remaining_time {
                 return Err(error);
             }
-            sleep(delay).await;
+            // The last attempt starts at `retry_timeout`.
+            sleep(backoff.clamp(retry_after, remaining_time)).await;
             backoff = MAX_RETRY_DELAY.min(2 * backoff);
             remaining_count -= 1;
         }

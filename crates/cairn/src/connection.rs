@@ -11,6 +11,8 @@ use cairn_node::fleet::CONFIG_FILE;
 
 /// Outlasts the two seconds after which `deploy/cairn.service` restarts a node.
 const INTERACTIVE_RETRY_TIMEOUT: Duration = Duration::from_secs(4);
+/// For the commands that a robot's programs run unattended.
+pub const ROBOT_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -32,7 +34,19 @@ pub struct Connection {
 impl Connection {
     /// Runs `send_requests` to completion on a new runtime. With --config, the client gets a token that grants `scope`.
     pub fn run_requests<T>(&self, scope: Scope, send_requests: impl AsyncFnOnce(&Client) -> Result<T>) -> Result<T> {
-        let client = self.build_client(scope)?;
+        // A capture loop must not lose a put, but a person wants to hear soon that the node is down.
+        let retry_timeout = if scope == Scope::Write { ROBOT_RETRY_TIMEOUT } else { INTERACTIVE_RETRY_TIMEOUT };
+        self.run_with_retry_timeout(scope, retry_timeout, send_requests)
+    }
+
+    /// As [`Self::run_requests`], with another `retry_timeout` than that of `scope`.
+    pub fn run_with_retry_timeout<T>(
+        &self,
+        scope: Scope,
+        retry_timeout: Duration,
+        send_requests: impl AsyncFnOnce(&Client) -> Result<T>,
+    ) -> Result<T> {
+        let client = self.build_client(scope, retry_timeout)?;
         tokio::runtime::Builder::new_multi_thread()
             .worker_threads(2)
             .enable_all()
@@ -44,13 +58,10 @@ impl Connection {
         self.token.is_some() || self.config.is_some()
     }
 
-    fn build_client(&self, scope: Scope) -> Result<Client> {
+    fn build_client(&self, scope: Scope, retry_timeout: Duration) -> Result<Client> {
         let root_certificates_pem = self.ca_certificate.as_deref().map(read_file).transpose()?;
-        let mut options = ClientOptions { root_certificates_pem, ..ClientOptions::default() };
-        // A capture loop must not lose a put, but a person wants to hear soon that the node is down.
-        if scope != Scope::Write {
-            options.retry_timeout = INTERACTIVE_RETRY_TIMEOUT;
-        }
+        let options =
+            ClientOptions { retry_count: u32::MAX, retry_timeout, root_certificates_pem, ..ClientOptions::default() };
         let Some(path) = &self.config else {
             let token = self.token.as_deref().context("no token: pass --token or --config, or set CAIRN_TOKEN")?;
             return Ok(Client::with_options(&self.url, token.trim(), options)?);

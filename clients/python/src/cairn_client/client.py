@@ -377,15 +377,18 @@ class Client:
             raise CairnError(f"{method} {path[:100]} cannot be sent: {error}") from error
         backoff_s = FIRST_RETRY_DELAY_S
         deadline_s = math.inf if timeout_s is None else time.monotonic() + timeout_s
-        retry_deadline_s = deadline_s
+        retry_deadline_s = math.inf
         for _ in range(self._retry_count):
             try:
                 return self._send_once(request, deadline_s)
             except (ApiError, TransportError) as error:
                 is_transient = isinstance(error, TransportError) or error.status in TRANSIENT_STATUSES
-                delay_s = max(backoff_s, error.retry_after_s if isinstance(error, ApiError) else 0)
-                retry_deadline_s = min(retry_deadline_s, time.monotonic() + self._retry_timeout_s)
-                if not is_transient or time.monotonic() + delay_s > retry_deadline_s:
+                retry_after_s = error.retry_after_s if isinstance(error, ApiError) else 0
+                now_s = time.monotonic()
+                retry_deadline_s = min(retry_deadline_s, now_s + self._retry_timeout_s)
+                # The last attempt starts at `retry_deadline_s`.
+                delay_s = min(max(backoff_s, retry_after_s), retry_deadline_s - now_s)
+                if not is_transient or now_s + retry_after_s >= retry_deadline_s or now_s + delay_s > deadline_s:
                     raise
             time.sleep(delay_s)
             backoff_s = min(2 * backoff_s, MAX_RETRY_DELAY_S)

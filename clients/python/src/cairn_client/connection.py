@@ -35,7 +35,9 @@ def create_client(options: argparse.Namespace, scope: Literal["read", "write"], 
     url, token = read_config(options.config, scope) if options.config else (options.url, options.token)
     if not token:
         raise ValueError("no token: pass --token or --config, or set CAIRN_TOKEN")
-    return Client(url, token, retry_timeout_s=retry_timeout_s, ca_certificate=options.ca_certificate)
+    return Client(
+        url, token, retry_count=sys.maxsize, retry_timeout_s=retry_timeout_s, ca_certificate=options.ca_certificate
+    )
 
 
 def read_config(path: Path, scope: str) -> tuple[str, str]:

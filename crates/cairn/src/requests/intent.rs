@@ -5,7 +5,7 @@ use cairn_client::{Intent, IntentProgress};
 use cairn_node::config::Scope;
 
 use super::arguments::{Target, TimeArgument};
-use crate::connection::Connection;
+use crate::connection::{Connection, ROBOT_RETRY_TIMEOUT};
 use crate::output::{Output, format_fields, format_table, format_time};
 
 #[derive(clap::Args)]
@@ -58,7 +58,7 @@ fn parse_probability(text: &str) -> Result<f64, &'static str> {
 
 pub fn run_command(Arguments { action, output, connection }: Arguments) -> Result<()> {
     let scope = if matches!(action, Action::List | Action::Progress { .. }) { Scope::Read } else { Scope::Write };
-    connection.run_requests(scope, async |client| match action {
+    connection.run_with_retry_timeout(scope, ROBOT_RETRY_TIMEOUT, async |client| match action {
         Action::Set { name, target, kinds, ids, probability, expected_at, expires_at } => {
             let (geometry, expected_at) = (target.read_geometry()?, expected_at.resolve_timestamp(client).await?);
             let route = target.read_route(client).await?;

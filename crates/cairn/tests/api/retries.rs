@@ -222,3 +222,22 @@ async fn stalled_download_ends_at_its_limit_or_with_a_silent_node_and_is_not_rep
     let counts = tokio::join!(count_stalled_requests(&header, true), count_stalled_requests(&header, false));
     assert_eq!(counts, ([1, 4], [1, 1]));
 }
+
+/// The node's receive window stays closed for longer than the HTTP library's default `tcp_user_timeout`.
+#[tokio::test]
+async fn upload_to_a_frozen_node_lasts_for_the_whole_timeout() {
+    let options = ClientOptions { retry_count: 0, timeout: Duration::from_secs(34), ..ClientOptions::default() };
+    let (socket, client) = reserve_address("token", options);
+    let _listener = socket.listen(2).unwrap();
+    let result = client.put_observation(&build_parameters("scan", 0), "text/plain", vec![0; 250_000]).await;
+    assert!(matches!(result, Err(Error::Timeout(_))), "{result:?}");
+}
+
+#[tokio::test]
+async fn last_attempt_starts_at_the_retry_timeout() {
+    let retry_timeout = Duration::from_secs(1);
+    let (_socket, client) = reserve_address("token", ClientOptions { retry_timeout, ..ClientOptions::default() });
+    let started_at = Instant::now();
+    assert!(matches!(client.get_status().await, Err(Error::Transport(_))));
+    assert!(started_at.elapsed() >= retry_timeout);
+}
