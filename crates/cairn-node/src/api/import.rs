@@ -25,7 +25,7 @@ const BLOCK_BYTES: usize = 256 << 10;
 /// Import a signed observation into a station
 ///
 /// The body is the frame of the whole payload (`cairn_model::frame`), followed by the payload. The station verifies the
-/// origin's signature and every chunk, as on a link. Status 409: this node is not a station. Status 507: it is full.
+/// origin's signature and every chunk, as on a link. Status 409: this node is not a station, or is revoked. Status 507: it is full.
 #[utoipa::path(post, path = "/v1/admin/observations",
     request_body(content = Payload, content_type = "application/octet-stream"),
     responses((status = 201, description = "Durable on this station"), (status = 200, description = "Already held")))]
@@ -35,6 +35,12 @@ pub async fn import_observation(api: Api, request: Request) -> ApiResult<StatusC
         return Err(ApiError::new(
             StatusCode::CONFLICT,
             "only a station imports observations, and this node is not one",
+        ));
+    }
+    if node.get_snapshot().fleet.nodes[node.id().index()].is_revoked {
+        return Err(ApiError::new(
+            StatusCode::CONFLICT,
+            "this station is revoked, so no import would reach another one",
         ));
     }
     let mut body = StreamReader::new(request.into_body().into_data_stream().map_err(io::Error::other));

@@ -112,6 +112,9 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     let result = arguments.connection.run_requests(Scope::Admin, async |client| {
         let status = client.get_status().await?;
         ensure!(status.role == Role::Station, "node {:?} is not a station", status.node);
+        // What the station already holds is never sent, so its own refusal is not enough.
+        let is_revoked = client.get_fleet().await?.nodes.iter().any(|node| node.name == status.node && node.revoked);
+        ensure!(!is_revoked, "station {:?} is revoked, so no import would reach another one", status.node);
         for directory in sources.iter().filter_map(|source| source.find_running_directory(&status.node)) {
             summary.problem_count += 1;
             eprintln!(
@@ -172,17 +175,26 @@ impl Source {
         if path.is_file() && path.extension().is_some_and(|extension| extension == "pack") {
             return Ok(vec![Self::PackFile(path.into())]);
         }
+        let mut sources = Vec::new();
         if path.is_dir() {
             let directories = find_data_directories(path, problems).with_context(|| format!("cannot read {text}"))?;
-            if !directories.is_empty() {
-                return Ok(directories.into_iter().map(Self::DataDirectory).collect());
-            }
+            sources.extend(directories.into_iter().map(Self::DataDirectory));
         }
-        if !text.contains("://") && !path.join("packs").is_dir() {
+        // Beside a data directory, an archive without packs is no error.
+        let is_unused =
+            !sources.is_empty() && path.join("packs").read_dir().is_ok_and(|mut packs| packs.next().is_none());
+        if text.contains("://") || path.join("packs").is_dir() && !is_unused {
+            sources.push(Self::parse_archive(text)?);
+        }
+        if sources.is_empty() {
             bail!("{text} is not a .pack file, or a directory with segments/, data/segments/ or packs/ in it");
         }
+        Ok(sources)
+    }
+
+    fn parse_archive(text: &str) -> Result<Self> {
         #[cfg(feature = "archive")]
-        return Ok(vec![Self::Archive(cairn_archive::Location::parse(text, Path::new(""), None, None)?)]);
+        return Ok(Self::Archive(cairn_archive::Location::parse(text, Path::new(""), None, None)?));
         #[cfg(not(feature = "archive"))]
         bail!("{text} is an archive, and this executable was built without the Cargo feature `archive`");
     }

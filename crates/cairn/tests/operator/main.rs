@@ -12,6 +12,7 @@ mod cores;
 mod exports;
 mod files;
 mod footprints;
+mod imports;
 mod mistakes;
 mod restarts;
 mod rollouts;

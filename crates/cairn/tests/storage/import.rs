@@ -35,6 +35,18 @@ async fn import_reports_what_the_index_lists_until_another_source_supplies_it() 
     assert!(!is_success && output.matches("not in its segments").count() == 2, "{output}");
 }
 
+#[test]
+fn import_reads_both_the_data_and_the_packs_of_one_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let north = NodeProcess::start(&copy_wiped_bundle("north", directory.path()));
+    let south = copy_bundle(RELEASE, "south", directory.path());
+    for entry in fs::read_dir(south.join("archive")).unwrap().flatten() {
+        fs::rename(entry.path(), south.join(entry.file_name())).unwrap();
+    }
+    let (is_success, output) = run_import(&south, &north);
+    assert!(is_success, "{output}");
+}
+
 /// Returns an archive whose manifest has the fixture's retraction, and the number of that manifest.
 async fn prepare_archive(directory: &Path) -> (PathBuf, u64) {
     let archive = copy_bundle(RELEASE, "south", directory).join("archive");
