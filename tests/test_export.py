@@ -5,7 +5,7 @@ import io
 import json
 import re
 from concurrent.futures import ThreadPoolExecutor
-from datetime import datetime
+from datetime import datetime, timedelta
 from pathlib import Path
 
 import geopandas
@@ -96,6 +96,29 @@ def test_an_export_spans_pages_and_its_cursor_finds_late_arrivals(endpoints: dic
     with ThreadPoolExecutor(16) as executor:
         expected_ids = set(executor.map(put_observation, range(1001)))
     assert set(parse_rows(robot.run_command(CAIRN, "export", "--cursor", cursor).stdout)) == expected_ids
+
+
+def test_a_cursor_finds_the_captures_after_the_earlier_until(endpoints: dict[str, Endpoint]) -> None:
+    robot = endpoints["offline"]
+    client = robot.create_client()
+    cursor_options: list[str] = []
+
+    def put_observation(age_days: float) -> str:
+        captured_at = START - timedelta(days=age_days)
+        return client.put_observation(b"x", kind="deferred", lat=0, lon=0, captured_at=captured_at).id
+
+    def export_ids(*options: str) -> set[str]:
+        result = robot.run_command(CAIRN, "export", "--kind", "deferred", *options, *cursor_options)
+        cursor_options[:] = ["--cursor", result.stderr.split()[-1]]
+        return set(parse_rows(result.stdout))
+
+    ids = [put_observation(age_days) for age_days in (4, 3, 2, 1)]
+    assert export_ids("--until", (START - timedelta(days=4)).isoformat()) == {ids[0]}
+    late_ids = [put_observation(age_days) for age_days in (5, 2.5)]
+    assert export_ids("--until", "2027-06-29") == {*ids[1:3], *late_ids}
+    assert export_ids("--until", "2027-06-29") == set()
+    assert export_ids() == {ids[3]}
+    assert export_ids() == set()
 
 
 def test_a_corrupt_payload_leaves_no_export(station: Endpoint, tmp_path: Path) -> None:

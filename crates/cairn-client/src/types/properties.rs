@@ -19,15 +19,39 @@ pub struct Properties {
     members: Map<String, Value>,
 }
 
+/// Yields each character of the valid `json`, and whether a string is open after it.
+fn scan_characters(json: &str) -> impl Iterator<Item = (char, bool)> {
+    let (mut is_in_string, mut is_escaped) = (false, false);
+    json.chars().map(move |character| {
+        is_in_string ^= character == '"' && !is_escaped;
+        is_escaped = character == '\\' && !is_escaped;
+        (character, is_in_string)
+    })
+}
+
 /// `json` is valid.
 fn remove_whitespace(json: &str) -> String {
-    let (mut is_in_string, mut is_escaped) = (false, false);
-    let is_significant = |character: &char| {
-        is_in_string ^= *character == '"' && !is_escaped;
-        is_escaped = *character == '\\' && !is_escaped;
-        is_in_string || !character.is_ascii_whitespace()
-    };
-    json.chars().filter(is_significant).collect()
+    let significant =
+        scan_characters(json).filter(|(character, is_in_string)| *is_in_string || !character.is_ascii_whitespace());
+    significant.map(|(character, _)| character).collect()
+}
+
+impl Properties {
+    /// Serializes the object or, if it is too deep for GDAL, a string with its text. GDAL's parser stops at 32 levels, which
+    /// include those of the enclosing document, and then drops the feature or the whole page.
+    pub fn serialize_for_gdal<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        const MAX_DEPTH: usize = 24;
+        let mut depth = 0;
+        let is_too_deep = scan_characters(self.text.get()).any(|scanned| {
+            match scanned {
+                ('{' | '[', false) => depth += 1,
+                ('}' | ']', false) => depth -= 1,
+                _ => {}
+            }
+            depth > MAX_DEPTH
+        });
+        if is_too_deep { serializer.serialize_str(self.text.get()) } else { self.serialize(serializer) }
+    }
 }
 
 /// serde_json refuses an object whose first key is its private one. A put has no such object, unless release 0.3.0 or an

@@ -6,13 +6,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use cairn_client::{Client, Feature, Header, ListParameters, Page, Timestamp};
+use cairn_client::{Client, Feature, Footprint, Header, ListParameters, Page, Properties, Timestamp};
 use cairn_node::config::Scope;
 use futures_util::{StreamExt, TryStreamExt};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 
 use super::arguments::TimeArgument;
+use super::export_cursor::{CaptureInterval, ExportCursor};
 use crate::connection::Connection;
 use crate::output::{create_temporary_file, sync_directory, sync_stdout, write_new_file};
 use crate::signals::run_until_signal;
@@ -51,9 +52,9 @@ pub struct Arguments {
     /// Export only the captures of this node
     #[arg(long, value_name = "NODE")]
     source: Option<String>,
-    /// Export only what has arrived since the export from the same node that printed this cursor
+    /// Export only what has arrived since the export from the same node that printed this cursor, or was after its --until
     #[arg(long)]
-    cursor: Option<String>,
+    cursor: Option<ExportCursor>,
     /// Export what a node can list even while it is catching up or cannot read a header, and may lack observations
     #[arg(long)]
     partial: bool,
@@ -72,18 +73,38 @@ enum Format {
     Geoparquet,
 }
 
-/// The marks are always present, because some readers take the columns from the first rows.
+/// Every member is always present, because some readers take the columns from the first rows.
 #[derive(Serialize)]
 pub struct Row {
-    #[serde(flatten)]
+    #[serde(flatten, with = "HeaderColumns")]
     pub header: Header,
     pub retracted: bool,
     pub is_unconfirmed: bool,
     pub superseded_by: Vec<String>,
     pub has_unknown_corrections: bool,
     /// Relative to the payload directory.
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub payload_path: Option<String>,
+}
+
+#[derive(Serialize)]
+#[serde(remote = "Header")]
+struct HeaderColumns {
+    id: String,
+    source: String,
+    captured_at: Timestamp,
+    kind: String,
+    lat: f64,
+    lon: f64,
+    radius_m: f64,
+    importance: f64,
+    media_type: String,
+    #[serde(serialize_with = "Properties::serialize_for_gdal")]
+    properties: Properties,
+    size_bytes: u64,
+    payload_hash: String,
+    footprint: Option<Footprint>,
+    width_m: Option<f64>,
+    supersedes: Vec<String>,
 }
 
 #[derive(Default)]
@@ -91,7 +112,7 @@ struct Summary {
     row_count: usize,
     /// The rows without a payload.
     missing_payload_ids: HashSet<String>,
-    resume_cursor: String,
+    resume_cursor: ExportCursor,
     /// Whether any page was partial.
     is_partial: bool,
     /// That of the last page.
@@ -170,35 +191,14 @@ async fn export_observations(
     format: Format,
     output: &mut dyn Write,
 ) -> Result<Summary> {
-    let parameters = build_parameters(client, arguments).await?;
+    let interval = resolve_interval(client, arguments).await?;
+    let parameters = build_parameters(client, arguments, interval).await?;
     let bar = create_progress_bar(client, &parameters).await?;
-    let request_page = |cursor: Option<String>, partial| {
-        let (client, parameters) = (
-            client.clone(),
-            ListParameters { cursor: cursor.clone(), limit: Some(PAGE_SIZE), partial, ..parameters.clone() },
-        );
-        (cursor, tokio::spawn(async move { client.list_observations(&parameters).await }))
-    };
-    let (mut summary, mut partial) = (Summary::default(), parameters.partial);
-    let mut request = Some(request_page(parameters.cursor.clone(), partial));
+    let mut summary = Summary::default();
     let mut buffer = Vec::from(if format == Format::Csv { CSV_HEADER } else { "" });
     #[cfg(feature = "archive")]
     let mut parquet = super::export_parquet::ParquetEncoder::new()?;
-    while let Some((cursor, response)) = request {
-        let mut page = match response.await? {
-            // The download of a corrupt payload makes a station catch up. The status is 1 by then, so the export goes on.
-            Err(error) if error.get_status() == Some(503) && !summary.missing_payload_ids.is_empty() => {
-                partial = Some(true);
-                request_page(cursor, partial).1.await??
-            }
-            result => result?,
-        };
-        // A repaired payload arrives again.
-        page.features.retain(|feature| !summary.missing_payload_ids.contains(&feature.id));
-        request = page.next_cursor.clone().map(|cursor| request_page(Some(cursor), partial));
-        summary.resume_cursor.clone_from(&page.resume_cursor);
-        summary.is_partial |= page.partial;
-        summary.missing_count = page.missing_count;
+    let mut write_page = async |page: Page, summary: &mut Summary| {
         let rows = build_rows(client, page, arguments.payload_directory.as_deref(), &bar).await?;
         summary.row_count += rows.len();
         if arguments.payload_directory.is_some() {
@@ -214,7 +214,24 @@ async fn export_observations(
         }
         output.write_all(&buffer)?;
         buffer.clear();
+        anyhow::Ok(())
+    };
+    // The listing from the cursor comes last, so that its own cursor is after every row of both.
+    let mut deferred_ids = HashSet::new();
+    if let Some(deferred) = arguments.cursor.as_ref().and_then(|cursor| cursor.find_deferred_interval(interval)) {
+        let parameters = ListParameters { datetime: deferred.format_parameter(), cursor: None, ..parameters.clone() };
+        visit_pages(client, parameters, &mut summary, async |page, summary| {
+            deferred_ids.extend(page.features.iter().map(|feature| feature.id.clone()));
+            write_page(page, summary).await
+        })
+        .await?;
     }
+    let listing_cursor = visit_pages(client, parameters, &mut summary, async |mut page, summary| {
+        page.features.retain(|feature| !deferred_ids.contains(&feature.id));
+        write_page(page, summary).await
+    })
+    .await?;
+    summary.resume_cursor = ExportCursor { listing_cursor, until: interval.until };
     #[cfg(feature = "archive")]
     if format == Format::Geoparquet {
         output.write_all(&parquet.finish()?)?;
@@ -222,16 +239,56 @@ async fn export_observations(
     Ok(summary)
 }
 
-async fn build_parameters(client: &Client, arguments: &Arguments) -> Result<ListParameters> {
-    let format_bound = async |time: Option<TimeArgument>| match time {
-        Some(time) => time.into_past().resolve_timestamp(client).await.map(|time: Timestamp| time.to_string()),
-        None => Ok("..".to_owned()),
+/// Requests each page while `visit_page` handles the one before it. Returns the listing's `resume_cursor`.
+async fn visit_pages(
+    client: &Client,
+    parameters: ListParameters,
+    summary: &mut Summary,
+    mut visit_page: impl AsyncFnMut(Page, &mut Summary) -> Result<()>,
+) -> Result<String> {
+    let request_page = |cursor: Option<String>, partial| {
+        let (client, parameters) = (
+            client.clone(),
+            ListParameters { cursor: cursor.clone(), limit: Some(PAGE_SIZE), partial, ..parameters.clone() },
+        );
+        (cursor, tokio::spawn(async move { client.list_observations(&parameters).await }))
     };
-    let interval = format!(
-        "{}/{}",
-        format_bound(arguments.since).await?,
-        format_bound(arguments.until.map(TimeArgument::into_inclusive_end)).await?
-    );
+    let mut partial = parameters.partial;
+    let mut request = request_page(parameters.cursor.clone(), partial);
+    loop {
+        let (cursor, response) = request;
+        let mut page = match response.await? {
+            // The download of a corrupt payload makes a station catch up. The status is 1 by then, so the export goes on.
+            Err(error) if error.get_status() == Some(503) && !summary.missing_payload_ids.is_empty() => {
+                partial = Some(true);
+                request_page(cursor, partial).1.await??
+            }
+            result => result?,
+        };
+        // A repaired payload arrives again.
+        page.features.retain(|feature| !summary.missing_payload_ids.contains(&feature.id));
+        let next_request = page.next_cursor.clone().map(|cursor| request_page(Some(cursor), partial));
+        let resume_cursor = page.resume_cursor.clone();
+        summary.is_partial |= page.partial;
+        summary.missing_count = page.missing_count;
+        visit_page(page, summary).await?;
+        let Some(next_request) = next_request else { return Ok(resume_cursor) };
+        request = next_request;
+    }
+}
+
+async fn resolve_interval(client: &Client, arguments: &Arguments) -> Result<CaptureInterval> {
+    let resolve_bound = async |time: Option<TimeArgument>| match time {
+        Some(time) => time.into_past().resolve_timestamp(client).await.map(Some),
+        None => Ok(None),
+    };
+    Ok(CaptureInterval {
+        since: resolve_bound(arguments.since).await?,
+        until: resolve_bound(arguments.until.map(TimeArgument::into_inclusive_end)).await?,
+    })
+}
+
+async fn build_parameters(client: &Client, arguments: &Arguments, interval: CaptureInterval) -> Result<ListParameters> {
     if let Some(name) = &arguments.kind {
         let names: Vec<_> = client.get_fleet().await?.kinds.into_iter().map(|kind| kind.name).collect();
         if !names.contains(name) {
@@ -241,10 +298,10 @@ async fn build_parameters(client: &Client, arguments: &Arguments) -> Result<List
     Ok(ListParameters {
         area: arguments.area.clone(),
         bbox: arguments.bbox.clone(),
-        datetime: arguments.since.or(arguments.until).map(|_| interval),
+        datetime: interval.format_parameter(),
         kind: arguments.kind.clone(),
         source: arguments.source.clone(),
-        cursor: arguments.cursor.clone(),
+        cursor: arguments.cursor.as_ref().map(|cursor| cursor.listing_cursor.clone()),
         limit: None,
         partial: arguments.partial.then_some(true),
     })

@@ -5,6 +5,7 @@ mod arguments;
 pub mod entries;
 pub mod explain;
 pub mod export;
+mod export_cursor;
 #[cfg(feature = "archive")]
 mod export_parquet;
 pub mod get;

@@ -28,6 +28,8 @@ pub struct Item {
     links: Vec<Link>,
 }
 
+/// Every member is always present, because GDAL takes a layer's fields from the first page. An empty list is null, because
+/// GDAL would turn it into a text that depends on the rest of its page.
 #[derive(Serialize)]
 struct Properties {
     datetime: jiff::Timestamp,
@@ -42,17 +44,17 @@ struct Properties {
     retracted: bool,
     #[serde(rename = "cairn:is_unconfirmed")]
     is_unconfirmed: bool,
-    #[serde(rename = "cairn:properties")]
+    #[serde(rename = "cairn:properties", serialize_with = "cairn_client::Properties::serialize_for_gdal")]
     properties: cairn_client::Properties,
-    #[serde(rename = "cairn:footprint", skip_serializing_if = "Option::is_none")]
+    #[serde(rename = "cairn:footprint")]
     footprint: Option<Footprint>,
-    #[serde(rename = "cairn:width_m", skip_serializing_if = "Option::is_none")]
+    #[serde(rename = "cairn:width_m")]
     width_m: Option<f64>,
-    #[serde(rename = "cairn:supersedes", skip_serializing_if = "Vec::is_empty")]
-    supersedes: Vec<String>,
-    #[serde(rename = "cairn:superseded_by", skip_serializing_if = "Vec::is_empty")]
-    superseded_by: Vec<String>,
-    #[serde(rename = "cairn:has_unknown_corrections", skip_serializing_if = "std::ops::Not::not")]
+    #[serde(rename = "cairn:supersedes")]
+    supersedes: Option<Vec<String>>,
+    #[serde(rename = "cairn:superseded_by")]
+    superseded_by: Option<Vec<String>>,
+    #[serde(rename = "cairn:has_unknown_corrections")]
     has_unknown_corrections: bool,
 }
 
@@ -85,8 +87,8 @@ pub fn build_item(origin: &Origin, fleet: &Fleet, envelope: &Envelope, correctio
         properties: header.properties,
         footprint: header.footprint,
         width_m: header.width_m,
-        supersedes: header.supersedes,
-        superseded_by: list_successor_ids(corrections, envelope.id()),
+        supersedes: Some(header.supersedes).filter(|ids| !ids.is_empty()),
+        superseded_by: Some(list_successor_ids(corrections, envelope.id())).filter(|ids| !ids.is_empty()),
         has_unknown_corrections: has_unknown_corrections(corrections, envelope.id()),
     });
     let (id, header, metadata) = (&feature.id, envelope.header(), &envelope.header().metadata);
