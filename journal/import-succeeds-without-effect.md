@@ -2,7 +2,7 @@
 
 Two leads of a tester (a model), reproduced on 0.5.0.
 
-**How it showed.** A revoked station took an import with status 0, although no peer accepts anything from it, so the operator could wipe the only useful copy. Of a directory with both `data/` and `packs/`, only the first was read.
+**How it showed.** A revoked station took an import with status 0, although no peer accepts anything from it, so the operator could wipe the only useful copy. Of a directory with both `data/` and `packs/`, only the first was read, and the command asked for the archive that it had been given.
 
 **Cause.** Only the node's role was checked. A source was either a data directory or an archive.
 

@@ -12,7 +12,7 @@ fn revoked_station_refuses_an_import() {
     workspace.wait_until_saved("north", &workspace.put_observation("rover", Timestamp::now()));
     drop(rover);
     workspace.run_command("import rover --config north");
-    workspace.run_command(&format!("fleet revoke north --cutoff {}", Timestamp::now()));
+    workspace.run_command(&format!("fleet revoke north --force --cutoff {}", Timestamp::now()));
     workspace.run_command("fleet publish --config north");
     workspace.wait_until("north", "status", |status| status["warnings"].to_string().contains("this node is revoked"));
     workspace.assert_refused("import rover --config north", "is revoked");
