@@ -423,7 +423,8 @@ async fn import_observation(client: &Client, envelope: Envelope, payload: Bytes)
     loop {
         match client.import_observation(body.clone()).await {
             Ok(true) => return Ok(Outcome::Imported),
-            Ok(false) if was_held.is_none() => {
+            // A station also cannot tell if the payload arrives during the lookup, as from another source.
+            Ok(false) if was_held.is_none() && is_held(client, &id).await? != Some(true) => {
                 return Ok(Outcome::Skipped(format!("id {id}: the station lists it, and cannot read its copy")));
             }
             Ok(false) => return Ok(Outcome::AlreadyHeld),
