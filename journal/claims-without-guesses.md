@@ -48,6 +48,7 @@ Only a third witness of each receipt would tell them apart, and then two station
 `station/horizons/exploration.rs` tries every order of savings, states, late states, restarts, wipes and one change of membership on the real module, and checks the invariant in each world.
 Within three steps it also checks that the claims resume, beside any one dead station too. CI takes up to seven steps with three stations, and four with four.
 One more step passed too: 5.9 million worlds of three stations, and 0.6 to 1.0 million for each set-up of four.
+Six rules were removed in turn, and each gave a false claim. Three of them did so only after the exploration also began from a repair and from an admission.
 
 These tests asserted the old rules, and were replaced:
 

@@ -27,6 +27,8 @@ struct Setup {
     change: Change,
     max_unheard_count: usize,
     max_fault_count: u8,
+    /// These events precede the `step_count` that vary.
+    prefix: &'static [Event],
     step_count: usize,
 }
 
@@ -164,12 +166,13 @@ impl Setup {
 }
 
 impl World {
-    /// Returns a fleet whose first deployment has claimed.
+    /// Returns a fleet whose first deployment has claimed, after the events of [`Setup::prefix`].
     fn new(setup: Setup) -> Self {
         let stations = (0..setup.station_count).map(|index| Rc::new(setup.create_station(index, 1, false))).collect();
         let world =
             Self { stations, stored: None, holders: None, is_header_lost: false, fault_count: 0, has_wipe: false };
-        world.connect_stations(setup, |index| !setup.is_later(index))
+        let world = world.connect_stations(setup, |index| !setup.is_later(index));
+        setup.prefix.iter().fold(world, |world, event| world.apply_event(setup, *event).expect("the prefix can happen"))
     }
 
     fn get_time(&self) -> Timestamp {
@@ -335,8 +338,14 @@ fn explore_orders(setup: Setup) {
     assert!(claim_count > 0);
 }
 
-const THREE_STATIONS: Setup =
-    Setup { station_count: 3, change: Change::None, max_unheard_count: 1, max_fault_count: 2, step_count: 7 };
+const THREE_STATIONS: Setup = Setup {
+    station_count: 3,
+    change: Change::None,
+    max_unheard_count: 1,
+    max_fault_count: 2,
+    prefix: &[],
+    step_count: 7,
+};
 const FOUR_STATIONS: Setup = Setup { station_count: 4, step_count: 4, ..THREE_STATIONS };
 
 #[test]
@@ -363,4 +372,18 @@ fn four_stations_claim_truly_through_a_change_of_membership() {
     for change in [Change::RevokeFirst, Change::EnrolLast] {
         explore_orders(Setup { change, ..FOUR_STATIONS });
     }
+}
+
+#[test]
+fn second_wipe_during_a_repair_leaves_no_false_claim() {
+    use Event::{Save, SendState, Wipe};
+    let prefix = &[Save(0, 1), Wipe(1), SendState(2, 1), SendState(1, 2), SendState(2, 1)];
+    explore_orders(Setup { prefix, step_count: 5, ..THREE_STATIONS });
+}
+
+#[test]
+fn wipes_after_an_admission_leave_no_false_claim() {
+    use Event::{Save, SendState};
+    let prefix = &[SendState(2, 0), SendState(2, 1), SendState(0, 2), SendState(1, 2), Save(0, 2)];
+    explore_orders(Setup { change: Change::EnrolLast, prefix, step_count: 5, ..THREE_STATIONS });
 }
