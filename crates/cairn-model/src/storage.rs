@@ -140,7 +140,7 @@ pub struct LostPayload {
     pub id_prefix: Option<u64>,
 }
 
-/// The key of the entry that a repair leaves on a station, whose directory may come from a backup.
+/// The key of the entry by which a station learns that its directory may be old: after a repair, or a start on another disk.
 pub const RESTORED_KEY: &[u8] = b"R";
 
 /// What a store holds durably at a start.

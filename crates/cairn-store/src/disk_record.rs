@@ -48,6 +48,11 @@ impl DiskRecord {
         }
     }
 
+    /// Returns whether the previous start used another store than that of `identity`.
+    pub fn has_opened_other(self, identity: &Identity) -> bool {
+        self.is_opened && self != Self::new(identity, true)
+    }
+
     /// Returns whether the record shows that a node has run on the store of `directory`. If it names another store, it
     /// refuses `directory` unless that `has_signs_of_use`; a used one may be a restored backup, and gets a warning.
     pub fn check_directory(self, directory: &Directory, has_signs_of_use: bool) -> Result<bool> {
@@ -61,7 +66,7 @@ impl DiskRecord {
             );
             return Err(StoreError::from_directory(&directory.path, reason));
         }
-        if self.is_opened {
+        if self.has_opened_other(&directory.identity) {
             tracing::error!(path = ?directory.path, "the previous start used another disk");
             directory.quarantine.write_marker(OTHER_DISK_FILE)?;
         }

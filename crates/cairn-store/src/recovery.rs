@@ -36,7 +36,7 @@ use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::envelope::Envelope;
 use cairn_model::item::Item;
 use cairn_model::storage::{
-    LostPayload, PartialPayload, RestoredState, StorageClass, StorageProfile, get_allocated_bytes,
+    LostPayload, PartialPayload, RESTORED_KEY, RestoredState, StorageClass, StorageProfile, get_allocated_bytes,
 };
 use prost::Message as _;
 use roaring::RoaringBitmap;
@@ -126,7 +126,9 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
     };
     let mut was_opened =
         directory.was_bound || read_generation(&config.directory).is_some() || records.segments.find_end_address()? > 0;
-    if let Some(record) = config.bundle_directory.as_deref().and_then(DiskRecord::read_file)
+    let disk_record = config.bundle_directory.as_deref().and_then(DiskRecord::read_file);
+    let follows_other_disk = disk_record.is_some_and(|record| record.has_opened_other(&directory.identity));
+    if let Some(record) = disk_record
         && record.check_directory(&directory, was_opened || index_file.is_empty().is_ok_and(|is_empty| !is_empty))?
         && !was_opened
     {
@@ -198,7 +200,10 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
         }
         result => (result?, None),
     };
-    let Recovered { index, allocator, partials, retained, unreadable, missing_count, state, .. } = recovered;
+    let Recovered { index, allocator, partials, retained, unreadable, missing_count, mut state, .. } = recovered;
+    if follows_other_disk && config.get_profile().is_archive {
+        state.entries.push((RESTORED_KEY.into(), Default::default()));
+    }
     records.segments.finish_recovery();
     directory.quarantine.read_summary();
     let zero_fill = ZeroFill::new(config.get_reserve_share_bytes() / 2);

@@ -357,3 +357,14 @@ fn a_directory_of_an_earlier_release_that_has_lost_its_index_never_counts_as_who
         assert_eq!(count_extracted(&disk), [4, 0]);
     }
 }
+
+#[test]
+fn a_station_that_returns_to_an_earlier_disk_learns_of_its_loss_once() {
+    let (mut earlier, mut later, bundle) = (Disk::new(STATION), Disk::new(STATION), tempfile::tempdir().unwrap());
+    [&mut earlier, &mut later].into_iter().for_each(|it| it.config.bundle_directory = Some(bundle.path().into()));
+    let has_loss =
+        |disk: &Disk| disk.restore_store().1.entries.iter().any(|it| it.0 == cairn_model::storage::RESTORED_KEY);
+    assert!(!has_loss(&earlier));
+    cairn_store::record_new_disk(bundle.path(), later.path()).unwrap();
+    assert_eq!([&later, &earlier, &earlier].map(has_loss), [false, true, false]);
+}
