@@ -38,7 +38,7 @@ with Fleet(get_base_port(19680), quotas, contacts, cycle_s=600) as fleet:
         return [
             get_body(f"/v1/observations/{hole_id}").get("has_unknown_corrections", False),
             hole_id in get_body("/v1/observations").get("ids_with_unknown_corrections", []),
-            "cairn:has_unknown_corrections" in get_body(f"/stac/collections/thaw_hole/items/{hole_id}")["properties"],
+            get_body(f"/stac/collections/thaw_hole/items/{hole_id}")["properties"]["cairn:has_unknown_corrections"],
             row["properties"].get("has_unknown_corrections", False),
         ]
 
