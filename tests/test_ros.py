@@ -24,6 +24,7 @@ from cairn_client.terrain.costmap import build_map
 from cairn_client.terrain.derive import iter_raster_tiles
 from cairn_client.terrain.frame import MapFrame
 from cairn_ros.keepout import MAX_CELL_COUNT, compute_extent, draw_mask
+from cairn_ros.track import SAMPLE_PERIOD_S, STOP_WINDOW_S
 from pyproj import Geod
 from shapely.geometry import LineString, Point
 
@@ -318,6 +319,16 @@ def test_the_report_of_a_refused_message_outlasts_later_ones(fleet: Fleet, start
     wait_until(lambda: len(list_headers(client, 60_000)) == 1)
     robot.wait_for_state(**{"outlines.waiting_count": "0", "outlines.lost_count": "2"})
     assert "2 message(s) of outlines were not stored" in robot.send_request()["cairn: reports"]
+    robot.wait_for_state(hazard_count="3")
+
+
+def test_the_retraction_of_the_robots_own_hazard_clears_it(fleet: Fleet, start_robot: Callable[..., Robot]) -> None:
+    robot, station = start_at(start_robot, "rover", -9000), fleet.create_client("north")
+    robot.send_request(hole=[10, 0])
+    robot.wait_for_costs({(10, 0): 100, (30, 0): 0})
+    wait_until(lambda: len(list_headers(station, -9000)) == 1)
+    fleet.retract_observation(list_headers(station, -9000)[0].id)
+    robot.wait_for_costs({(10, 0): 0})
 
 
 def test_a_message_keeps_the_position_of_its_capture(fleet: Fleet, start_robot: Callable[..., Robot]) -> None:
@@ -384,10 +395,10 @@ def test_a_stop_takes_every_message_that_the_middleware_holds(
 ) -> None:
     robot = start_at(start_robot, "offline", 95_000)
     # Each takes milliseconds to locate, and is then refused for its size.
-    robot.send_request(outline=build_circle(50_000, 600), count=600)
+    robot.send_request(outline=build_circle(50_000, 600), count=1200)
     robot.bridge.terminate()
     robot.bridge.wait(4 * TIMEOUT_S)
-    assert "600 message(s) of outlines were not stored" in capfd.readouterr().err
+    assert "1200 message(s) of outlines were not stored" in capfd.readouterr().err
 
 
 @pytest.mark.parametrize(
@@ -654,23 +665,34 @@ bridge.main()
     wait_until(lambda: fleet.create_client("rover").list_intents() == [])
 
 
-def drive_robot(robot: Robot, north_m: float, points: list[tuple[float, float]], variance_m2: float = 0) -> None:
-    """`points` are in the map frame of `start_at`. Steps of 2 m stay below the track's limit of 5 m/s."""
+def drive_robot(robot: Robot, north_m: float, points: list[tuple[float, float]], variance_m2: float = 0) -> float:
+    """`points` are in the map frame of `start_at`. Steps of 2 m stay below the track's limit of 5 m/s.
+
+    Return the duration in seconds of the longest step.
+    """
     datum = locate_point(0, north_m)
-    frame = MapFrame(datum["lat"], datum["lon"], 0)
+    frame, times_s = MapFrame(datum["lat"], datum["lon"], 0), [time.monotonic()]
     for point in points:
         robot.send_request(fix=frame.convert_to_geojson(Point(point))["coordinates"][::-1], variance_m2=variance_m2)
         time.sleep(0.8)
+        times_s.append(time.monotonic())
+    return float(np.diff(times_s).max())
 
 
 def drive_until_open(robot: Robot, north_m: float, start_x: int) -> int:
-    """Drive east, and return the x at which the robot's cell has opened. A stall of the test counts as a stop."""
+    """Drive 10 m east, and return the x at which the robot's cell has opened.
+
+    A stall of the test counts as a stop, so only a leg with one is followed by another.
+    """
     for end_x in range(start_x + 10, start_x + 100, 10):
-        drive_robot(robot, north_m, [(x, 0) for x in range(end_x - 10, end_x + 2, 2)])
-        for _ in range(100):
+        max_step_s = drive_robot(robot, north_m, [(x, 0) for x in range(end_x - 10, end_x + 2, 2)])
+        has_stalled = max_step_s > STOP_WINDOW_S - SAMPLE_PERIOD_S
+        for _ in range(100 if has_stalled else TIMEOUT_S * 10):
             if robot.send_request(probes=[(end_x, 0)])["probed_costs"] == [0]:
                 return end_x
             time.sleep(0.1)
+        if not has_stalled:
+            break
     raise AssertionError(f"the robot's cell is still closed at x = {end_x}")
 
 

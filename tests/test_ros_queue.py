@@ -102,6 +102,10 @@ def test_a_message_that_keeps_failing_blocks_no_other_and_a_refused_one_is_count
         recorder.add_message(payload, clock.time(), vertices=[(0, 0)])
     recorder.run_for(2)
     assert recorder.stored.keys() == {b"stalled", b"valid"}
+    # The mask gets each stored or refused hazard once, and a waiting one at each call.
+    for expected_ids in ["id", "id", None, None], [None]:
+        ids = [it.observation_id for it in recorder.queue.take_hazards().values()]
+        assert sorted(ids, key=lambda it: it is None) == expected_ids
     assert recorder.queue.list_failures() == [
         "1 message(s) of holes were not stored; the last: invalid lat (HTTP 400)",
         "1 message(s) of holes wait for the node: disk (HTTP 500)",
@@ -208,27 +212,50 @@ def test_an_undelivered_message_counts_once_whether_or_not_the_middleware_report
     assert losses.add_message(b"a", 42) == 30
 
 
-def locate_old_message(clock: FakeClock, receiver_offset_s: int, sensor_offset_s: int, age_s: int) -> float:
-    """Return the error, in metres, of the position of a message from a robot that drives at 1 m/s."""
+def locate_old_message(
+    clock: FakeClock, receiver_offset_s: int, sensor_offset_s: float, age_s: int, has_earlier_message: bool
+) -> tuple[float, bool]:
+    """Return the error in metres of a message's position, on a robot at 1 m/s, and whether the status has an error."""
     recorder = SimulatedRecorder(clock)
     for x in range(61):
         recorder.run_for(1)
         recorder.fixes.add_fix(clock.create_fix(x, 0, clock_offset_s=receiver_offset_s))
+        if has_earlier_message and x == 5:
+            recorder.add_message(b"earlier", clock.time() + sensor_offset_s, "")
     recorder.add_message(b"reading", clock.time() + sensor_offset_s - age_s, "")
-    recorder.run_for(0.1)
-    return abs(recorder.get_position(b"reading")[0] - (60 - age_s))
+    recorder.run_for(LOOKUP_TIMEOUT_S + 0.2)
+    return abs(recorder.get_position(b"reading")[0] - (60 - age_s)), bool(recorder.queue.list_failures())
 
 
-@pytest.mark.parametrize("age_s", [0, 5, 12, 16])
+@pytest.mark.parametrize(
+    ("age_s", "has_earlier_message"), [(0, False), (5, False), (12, False), (16, True), (20, True), (40, True)]
+)
 @pytest.mark.parametrize(("receiver_offset_s", "sensor_offset_s"), [(18, 0), (18, 18), (-18, 0), (-18, -18), (0, 0)])
 def test_an_old_message_gets_the_fix_of_its_own_clock(
-    clock: FakeClock, receiver_offset_s: int, sensor_offset_s: int, age_s: int
+    clock: FakeClock, receiver_offset_s: int, sensor_offset_s: int, age_s: int, has_earlier_message: bool
 ) -> None:
-    assert locate_old_message(clock, receiver_offset_s, sensor_offset_s, age_s) < 0.01
+    error_m, has_failure = locate_old_message(clock, receiver_offset_s, sensor_offset_s, age_s, has_earlier_message)
+    assert error_m < 0.01
+    assert not (has_failure and (has_earlier_message or age_s == 0))
+
+
+@pytest.mark.parametrize(("receiver_offset_s", "sensor_offset_s"), [(18, 1.5), (18, 3), (18, 19.5), (-18, -16.5)])
+def test_a_slightly_early_stamp_does_not_select_the_other_clock(
+    clock: FakeClock, receiver_offset_s: int, sensor_offset_s: float
+) -> None:
+    assert locate_old_message(clock, receiver_offset_s, sensor_offset_s, 0, False)[0] < 0.01
+
+
+@pytest.mark.parametrize(("age_s", "has_earlier_message"), [(12, False), (16, False), (18, True)])
+def test_an_uncertain_clock_is_reported(clock: FakeClock, age_s: int, has_earlier_message: bool) -> None:
+    assert locate_old_message(clock, 18, 18, age_s, has_earlier_message)[1]
 
 
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="its stamp is also that of a new message by the other clock"
 )
-def test_a_message_that_is_older_than_the_difference_of_the_clocks_gets_the_fix_of_its_own(clock: FakeClock) -> None:
-    assert locate_old_message(clock, 18, 18, 20) < 0.01
+@pytest.mark.parametrize(("age_s", "has_earlier_message"), [(16, False), (20, False), (18, True)])
+def test_a_message_that_is_older_than_the_difference_of_the_clocks_gets_the_fix_of_its_own(
+    clock: FakeClock, age_s: int, has_earlier_message: bool
+) -> None:
+    assert locate_old_message(clock, 18, 18, age_s, has_earlier_message)[0] < 0.01

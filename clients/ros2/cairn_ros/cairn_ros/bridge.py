@@ -23,14 +23,12 @@ from rclpy.node import Node
 from rclpy.qos import QoSProfile, ReliabilityPolicy
 from rclpy.signals import SignalHandlerOptions
 from sensor_msgs.msg import NavSatFix
-from shapely.geometry import Point
 
 from .capture_queue import RecordingContext
 from .clock import get_uptime_s
 from .dds_profile import apply_dds_profile
 from .fixes import FixHistory
 from .georeference import Georeferencer
-from .known_hazards import Shape
 from .mask_builder import MaskBuilder
 from .mask_client import MaskClient
 from .messages import HAS_MESSAGE_INFO, MessageInfo, adapt_callback, get_publication_time_s, read_fix, read_pose
@@ -209,20 +207,13 @@ class Bridge:
             publisher.close_mask(self.settings.unverified_cost)
         self._answer_result = ([failure], {})
 
-    def _list_unstored_hazards(self) -> dict[object, Shape]:
-        """Return the robot's own hazards that wait for the node. A later query lists any that it stores meanwhile."""
-        return {
-            capture: (capture.ground, queue.topic.radius_m if isinstance(capture.ground, Point) else 0)
-            for queue in self._queues
-            if queue.topic.kind in self.settings.hazard_kinds
-            for capture in queue.list_located()
-        }
-
     def _update_mask(self) -> None:
         started_at_s = get_uptime_s()
         try:
+            for queue in self._queues:
+                self._mask_builder.hazards.add_own_hazards(queue.take_hazards())
             if self._fixes.last_fix:
-                mask = self._mask_builder.build_mask(self._fixes.last_fix, self._list_unstored_hazards())
+                mask = self._mask_builder.build_mask(self._fixes.last_fix)
                 failures = [] if self._fixes.get_recent_fix() else [OLD_FIX_FAILURE]
                 if get_uptime_s() - started_at_s > self._update_timeout_s:
                     failures.append(OVERDUE_FAILURE)

@@ -17,9 +17,11 @@ from shapely.geometry.base import BaseGeometry
 from .clock import Arrival
 from .fixes import Fix, FixHistory
 from .georeference import MAX_POSE_OFFSET_S, Georeferencer
+from .known_hazards import OwnHazard
 from .locations import build_ground, iter_locations
 from .pauses import MAX_LOSSLESS_PAUSE_S, PauseTracker
 from .settings import ObservationTopic, Settings
+from .stamp_clocks import ClockEstimate, StampClocks
 
 # The memory of the messages that wait. Each counts with its payload and `CAPTURE_OVERHEAD_BYTES`.
 MAX_WAITING_BYTES = 256 << 20
@@ -29,6 +31,8 @@ LOOKUP_TIMEOUT_S = 5
 RETRY_DELAY_S = 0.5
 # Status 400 without a `field` can also mean that the request stalled.
 MAX_REFUSAL_COUNT = 3
+# An uncertain clock is reported if the other one gives a fix that is further away.
+MAX_CLOCK_DISPLACEMENT_M = 2
 
 
 @dataclass(frozen=True)
@@ -52,6 +56,8 @@ class Capture:
     arrival: Arrival
     vertices: list[tuple[float, float]] | None = None
     """Of a point or polygon. Any other message is stored at `fix`."""
+    publisher_id: bytes = b""
+    clock: ClockEstimate | None = None
     fix: Fix | None = None
     ground: BaseGeometry | None = None
     """In the map frame, once it is known."""
@@ -59,6 +65,8 @@ class Capture:
     queued_at_s: float = 0
     """By `PauseTracker.active_duration_s`."""
     refusal_count: int = 0
+    key: object = field(default_factory=object)
+    """Identifies the capture without keeping its payload in memory."""
 
     def get_time_s(self) -> float:
         return self.stamp_s or self.arrival.system_time_s
@@ -78,9 +86,12 @@ class CaptureQueue:
         self._unlocated: deque[Capture] = deque()
         self._waiting: deque[Capture] = deque()
         self._waiting_bytes = 0
+        self._completed_hazards: dict[object, OwnHazard] = {}
+        self._has_hazards = topic.kind in context.settings.hazard_kinds
+        self._clocks = StampClocks()
         # The stamp and the publication time of the last message that `min_interval_s` has admitted.
         self._admitted_times_s: tuple[float, float] | None = None
-        self._lost_count = self._thinned_count = self._missing_pose_count = 0
+        self._lost_count = self._thinned_count = self._missing_pose_count = self._uncertain_clock_count = 0
         self._loss_cause = self._last_warning = ""
         self._delay_cause: str | None = None
         self.completed_at_s = 0.0
@@ -94,6 +105,18 @@ class CaptureQueue:
         with self._condition:
             return list(self._waiting)
 
+    def take_hazards(self) -> dict[object, OwnHazard]:
+        """Return the hazards that wait for the node, and those that it has stored or refused since the last call."""
+        with self._condition:
+            hazards, self._completed_hazards = self._completed_hazards, {}
+            waiting = self.list_located() if self._has_hazards else []
+        return hazards | {capture.key: self._build_hazard(capture, None) for capture in waiting}
+
+    def _build_hazard(self, capture: Capture, observation_id: str | None) -> OwnHazard:
+        assert capture.ground is not None
+        shape = capture.ground, self.topic.radius_m if isinstance(capture.ground, Point) else 0
+        return OwnHazard(shape, observation_id)
+
     def list_failures(self) -> list[str]:
         """A loss stays in the list for as long as the bridge runs."""
         name = self.topic.topic
@@ -105,6 +128,11 @@ class CaptureQueue:
             )
         if self._missing_pose_count and self._context.georeferencer.has_odometry:
             failures.append(self._describe_missing_poses())
+        if self._uncertain_clock_count:
+            failures.append(
+                f"{self._uncertain_clock_count} message(s) of {name} may be stored at a wrong position: "
+                "the receiver's clock differs from the system's, and their stamps could be by either"
+            )
         if cause := self._delay_cause:
             failures.append(f"{self.count_waiting()} message(s) of {name} wait for the node: {cause}")
         return failures
@@ -183,8 +211,9 @@ class CaptureQueue:
         with self._condition:
             self._condition.wait_for(lambda: self._waiting)
             capture = self._waiting[0]
+        observation_id = None
         try:
-            self._put_capture(capture)
+            observation_id = self._put_capture(capture)
         except Exception as error:
             if is_refusal(error):
                 capture.refusal_count += MAX_REFUSAL_COUNT if getattr(error, "field", None) else 1
@@ -196,7 +225,10 @@ class CaptureQueue:
                 return False
             self.record_loss(str(error))
         self.completed_at_s, self._delay_cause = time.monotonic(), None
-        self._remove_capture(self._waiting, capture)
+        with self._condition:
+            if self._has_hazards:
+                self._completed_hazards[capture.key] = self._build_hazard(capture, observation_id)
+            self._remove_capture(self._waiting, capture)
         return True
 
     def _remove_capture(self, captures: deque[Capture], capture: Capture) -> None:
@@ -224,7 +256,12 @@ class CaptureQueue:
                 raise ValueError(f"frame_id is {capture.frame_name!r}, expected {settings.map_frame!r}")
             capture.ground, capture.vertices = build_ground(capture.vertices), None
             return True
-        fix, is_final = context.fixes.find_fix(capture.stamp_s, capture.arrival)
+        if not capture.clock and (last_fix := context.fixes.last_fix):
+            capture.clock = self._clocks.classify_stamp(
+                capture.publisher_id, capture.stamp_s, capture.arrival, last_fix
+            )
+        clock = capture.clock or ClockEstimate(is_receiver_time=False, is_certain=True)
+        fix, is_final = context.fixes.find_fix(capture.stamp_s, capture.arrival, clock.is_receiver_time)
         is_pending = not is_final or context.georeferencer.is_pose_pending(capture.frame_name, capture.get_time_s())
         timeout_s = LOOKUP_TIMEOUT_S + (0 if fix else settings.max_fix_age_s)
         if is_pending and may_wait and context.pauses.active_duration_s - capture.queued_at_s < timeout_s:
@@ -232,6 +269,10 @@ class CaptureQueue:
         if fix is None:
             raise ValueError("no position fix has arrived within max_fix_age_s of its time")
         capture.fix, capture.ground = fix, context.frame.project_geometry(Point(fix.lon, fix.lat))
+        if not clock.is_certain:
+            other_fix = context.fixes.find_fix(capture.stamp_s, capture.arrival, not clock.is_receiver_time)[0] or fix
+            other_point = context.frame.project_geometry(Point(other_fix.lon, other_fix.lat))
+            self._uncertain_clock_count += other_point.distance(capture.ground) > MAX_CLOCK_DISPLACEMENT_M
         properties = context.georeferencer.build_properties(capture.frame_name, capture.get_time_s())
         if properties is None:
             self._missing_pose_count += 1
@@ -239,8 +280,8 @@ class CaptureQueue:
         capture.georeference = properties or {}
         return True
 
-    def _put_capture(self, capture: Capture) -> None:
-        """Raises the error of the last location if the node refuses them all."""
+    def _put_capture(self, capture: Capture) -> str:
+        """Return the observation's id. Raises the error of the last location if the node refuses them all."""
         topic, refusal = self.topic, None
         locations: Iterable[dict[str, Any]]
         if capture.fix:
@@ -265,7 +306,7 @@ class CaptureQueue:
                 refusal = error
             else:
                 self._last_warning = "; ".join(response.warnings) or self._last_warning
-                return
+                return response.id
         assert refusal
         raise refusal
 

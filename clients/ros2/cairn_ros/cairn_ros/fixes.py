@@ -10,7 +10,6 @@ from .clock import Arrival, get_uptime_s
 MAX_FIX_COUNT = 36_000
 # A fix whose stamp is this near to its arrival was stamped by the system clock.
 MAX_LATENCY_S = 1
-MAX_MESSAGE_AGE_S = 3600
 
 
 @dataclass(frozen=True)
@@ -46,7 +45,7 @@ class FixHistory:
         fix = self.last_fix
         return fix if fix and get_uptime_s() - fix.arrival.uptime_s <= self._max_age_s else None
 
-    def find_fix(self, stamp_s: float, arrival: Arrival) -> tuple[Fix | None, bool]:
+    def find_fix(self, stamp_s: float, arrival: Arrival, is_receiver_time: bool) -> tuple[Fix | None, bool]:
         """Return the fix that is nearest to a message, if one is within `max_age_s`, and whether that result is final.
 
         It is not final while a fix that has yet to arrive could be much nearer. `stamp_s` is 0 without a stamp.
@@ -56,8 +55,7 @@ class FixHistory:
         if not stamp_s:
             get_time_s, time_s = attrgetter("arrival.uptime_s"), arrival.uptime_s
         else:
-            field = "stamp_s" if uses_receiver_clock(stamp_s, arrival, self.last_fix) else "arrival.system_time_s"
-            get_time_s, time_s = attrgetter(field), stamp_s
+            get_time_s, time_s = attrgetter("stamp_s" if is_receiver_time else "arrival.system_time_s"), stamp_s
         nearest, nearest_offset_s = None, self._max_age_s
         for fix in reversed(self._fixes):
             offset_s = get_time_s(fix) - time_s
@@ -66,18 +64,3 @@ class FixHistory:
             if offset_s <= 0:
                 break
         return nearest, get_time_s(self.last_fix) >= time_s - (MAX_LATENCY_S if nearest else 0)
-
-
-def uses_receiver_clock(stamp_s: float, arrival: Arrival, last_fix: Fix) -> bool:
-    """If the receiver's clock differs from the system's, `stamp_s` is by the one that gives the least possible age.
-
-    No message is captured after its arrival, so a negative age excludes a clock unless both give one.
-    """
-    clock_offset_s = last_fix.stamp_s - last_fix.arrival.system_time_s
-    if abs(clock_offset_s) <= MAX_LATENCY_S:
-        return True
-    system_age_s = arrival.system_time_s - stamp_s
-    receiver_age_s = system_age_s + clock_offset_s
-    # A clock with another epoch, such as that of a receiver without stamps, gives an age that no fix can match.
-    ranks = [(not -MAX_LATENCY_S <= age_s <= MAX_MESSAGE_AGE_S, abs(age_s)) for age_s in (receiver_age_s, system_age_s)]
-    return ranks[0] < ranks[1]

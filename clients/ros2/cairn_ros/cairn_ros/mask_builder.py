@@ -1,7 +1,7 @@
 """Asks the Cairn node which ground is verified and where its hazards are, and draws the keepout mask."""
 
 import contextlib
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -68,13 +68,12 @@ class MaskBuilder:
         self._intent = intent
         self._track = track
         self._settings = settings
-        hazards = KnownHazards(frame, settings.hazard_kinds)
+        self.hazards = hazards = KnownHazards(client, frame, settings)
         self._verifier = GroundVerifier(client, frame, hazards, settings)
         self._path_painter = MaskPainter(hazards, track, settings)
         self._local_painter = MaskPainter(hazards, track, settings)
 
-    def build_mask(self, fix: Fix, unstored_hazards: Mapping[object, Shape]) -> Mask:
-        """`unstored_hazards` wait for the node. Their keys identify them between calls."""
+    def build_mask(self, fix: Fix) -> Mask:
         settings = self._settings
         position, path = self._frame.project_geometry(Point(fix.lon, fix.lat)), self._intent.path
         extent, local_extent = (
@@ -83,7 +82,7 @@ class MaskBuilder:
         )
         verification = self._verifier.verify_ground(extent, position, path, self._intent.declared)
         self._track.update_points(verification.is_robot_verified(extent.locate_cell(position)))
-        costs, hazard_count = self._path_painter.draw_costs(extent, verification, unstored_hazards)
+        costs, hazard_count = self._path_painter.draw_costs(extent, verification)
         check = verification.get_decisive_check()
         values = {"hazard_count": hazard_count, **check.values} if check.values or verification.part_checks else {}
         closed_count = self._count_closed_cells(extent, costs, position, local_extent)
@@ -91,7 +90,7 @@ class MaskBuilder:
             # The large cells of a long path can close the robot's own cell. Nav2 then publishes no shorter path.
             if verification.has_answer:
                 verification = self._verifier.verify_ground(local_extent, position, LineString(), None)
-            local_costs, _ = self._local_painter.draw_costs(local_extent, verification, unstored_hazards)
+            local_costs, _ = self._local_painter.draw_costs(local_extent, verification)
             if self._count_closed_cells(local_extent, local_costs, position, local_extent) < closed_count:
                 extent, costs = local_extent, local_costs
         return Mask(extent, costs, check.failures, values, position, local_extent)
@@ -117,15 +116,13 @@ class MaskPainter:
         self._drawn_key: object = None
         self._hazard_costs = np.zeros((0, 0), dtype=np.int8)
 
-    def draw_costs(
-        self, extent: Extent, verification: Verification, unstored_hazards: Mapping[object, Shape]
-    ) -> tuple[NDArray[np.int8], int]:
+    def draw_costs(self, extent: Extent, verification: Verification) -> tuple[NDArray[np.int8], int]:
         """Return the costs by row and column, and the number of hazards."""
         margin_m = self._settings.hazard_margin_m
         known_hazards = self._hazards.select_near(extent.build_polygon(), margin_m + extent.get_half_diagonal_m())
-        key = (extent, {*known_hazards, *unstored_hazards})
+        key = (extent, set(known_hazards))
         if key != self._drawn_key:
-            shapes = [*known_hazards.values(), *unstored_hazards.values()]
+            shapes = known_hazards.values()
             self._hazard_costs = draw_mask(extent, ((it, distance_m + margin_m) for it, distance_m in shapes), 0)
             self._drawn_key = key
         is_open = verification.is_verified
@@ -211,8 +208,9 @@ class GroundVerifier:
             min_covered_share=settings.min_covered_share,
             min_estimated_recall=settings.min_estimated_recall,
         )
-        if result:
-            self._hazards.delete_retracted(answer, shape)
+        # After an error, the hazards stay.
+        with contextlib.suppress(CairnError):
+            self._hazards.delete_retracted(answer, bool(result), shape)
         failures = [shortfall.detail for shortfall in result.shortfalls]
         return GroundCheck(failures, describe_answer(answer), has_all_hazards=not answer.truncated)
 

@@ -65,12 +65,13 @@ class TopicRecorder:
         published_at_s = get_publication_time_s(info)
         arrival = self._pauses.estimate_arrival(published_at_s)
         # Older releases of ROS, and some middlewares, pass neither.
-        if (publisher := info.get("publisher_gid")) and (number := info.get("publication_sequence_number")):
-            self._record_undelivered(self._losses.add_message(bytes(publisher["data"]), number))
+        publisher_id = bytes(publisher["data"]) if (publisher := info.get("publisher_gid")) else b""
+        if publisher_id and (number := info.get("publication_sequence_number")):
+            self._record_undelivered(self._losses.add_message(publisher_id, number))
         try:
             stamp_s, frame_name = get_stamp_s(message), get_header(message).frame_id
             if self.queue.admit_message(stamp_s, published_at_s or arrival.uptime_s):
-                payload = serialize_message(message)
-                self.queue.add_capture(Capture(payload, stamp_s, frame_name, arrival, read_vertices(message)))
+                payload, vertices = serialize_message(message), read_vertices(message)
+                self.queue.add_capture(Capture(payload, stamp_s, frame_name, arrival, vertices, publisher_id))
         except Exception as error:  # No message may end the bridge.
             self.queue.record_loss(str(error))

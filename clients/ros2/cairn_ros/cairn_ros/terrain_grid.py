@@ -1,5 +1,6 @@
 """The slopes of `build_map`, and their combination with the keepout mask."""
 
+import threading
 import time
 from collections.abc import Sequence
 
@@ -39,16 +40,42 @@ def select_grid(candidates: Sequence[Grid], mask: Grid, position: Point) -> Grid
     return min((combine_grids(slopes, mask) for slopes in candidates), key=rank_grid)
 
 
+class SteepCells:
+    """The cells that the layers have closed for their slope. Hazards are left to the mask. Any thread may call it."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        # By layer and resolution.
+        self._grids: dict[tuple[object, float], Grid] = {}
+
+    def merge_map(self, layer: object, cost_map: CostMap) -> Grid:
+        """Return the map's costs. While its check fails, the node may have lost tiles, so steep cells stay closed."""
+        extent = cost_map.extent
+        costs = ((cost_map.costs == LETHAL_COST) & ~cost_map.is_hazard) * np.int8(LETHAL_COST)
+        with self._lock:
+            for other_extent, other_costs in self._grids.values():
+                if cost_map.check:
+                    # The map's rim and its hazards say nothing about slopes.
+                    may_be_steep = (cost_map.costs == LETHAL_COST) | ~cost_map.is_queried
+                    other_costs *= resample_mask(extent, may_be_steep.view(np.int8), other_extent, outside_cost=1)
+                elif other_extent.resolution_m <= extent.resolution_m:
+                    # A larger cell could close the robot's own.
+                    np.maximum(costs, resample_mask(other_extent, other_costs, extent, outside_cost=0), out=costs)
+            self._grids[layer, extent.resolution_m] = extent, costs
+            return extent, np.where(costs == LETHAL_COST, costs, cost_map.costs)
+
+
 class SlopeLayer:
     """The slopes of one extent. A thread of its own runs `redraw_slopes`, which takes too long for every update."""
 
-    def __init__(self, client: Client, frame: MapFrame, settings: Settings, max_slope_deg: float) -> None:
+    def __init__(
+        self, client: Client, frame: MapFrame, settings: Settings, max_slope_deg: float, steep_cells: SteepCells
+    ) -> None:
         self._client, self._frame, self._settings, self._max_slope_deg = client, frame, settings, max_slope_deg
         self.extent: Extent | None = None
         """The extent to draw, or None if the layer is unused."""
         self._slopes: Grid | None = None
-        # The cells that are closed for their slope. Hazards are left to the mask.
-        self._steep_cells: Grid | None = None
+        self._steep_cells = steep_cells
         self._drawn_extent: Extent | None = None
         self._redraw_at_s = self._expires_at_s = 0.0
         self._draw_failure: str | None = None
@@ -88,16 +115,7 @@ class SlopeLayer:
             self._draw_failure = f"it could not be drawn: {error}"
             return
         now_s = time.monotonic()
-        self._slopes, self._drawn_extent, self._draw_failure = self._keep_steep_cells(cost_map), extent, None
+        self._slopes, self._drawn_extent, self._draw_failure = self._steep_cells.merge_map(self, cost_map), extent, None
         self._redraw_at_s = now_s + settings.terrain_interval_s
         period_s = settings.terrain_interval_s + settings.update_interval_s + now_s - started_at_s
         self._expires_at_s = now_s + MAX_PERIOD_COUNT * period_s
-
-    def _keep_steep_cells(self, cost_map: CostMap) -> Grid:
-        """Return the map's costs. While its check fails, the node may have lost tiles, so steep cells stay closed."""
-        extent, previous = cost_map.extent, self._steep_cells
-        is_steep = (cost_map.costs == LETHAL_COST) & ~cost_map.is_hazard
-        if not cost_map.check and previous and previous[0].resolution_m == extent.resolution_m:
-            is_steep |= resample_mask(*previous, extent, outside_cost=0) == LETHAL_COST
-        self._steep_cells = extent, is_steep * np.int8(LETHAL_COST)
-        return extent, np.where(is_steep, np.int8(LETHAL_COST), cost_map.costs)

@@ -18,7 +18,7 @@ from shapely.geometry import Point
 from .mask_builder import Mask
 from .mask_client import MaskClient
 from .settings import Settings
-from .terrain_grid import Grid, SlopeLayer, select_grid
+from .terrain_grid import Grid, SlopeLayer, SteepCells, select_grid
 
 TERRAIN_TOPIC = "terrain_map"
 
@@ -33,7 +33,8 @@ class TerrainPublisher:
         self._mask: Grid | None = None
         self._position = Point()
         # The large cells of a long path can close the robot's own cell, so the local slopes are always ready.
-        self.layers = [SlopeLayer(client, frame, settings, max_slope_deg) for _ in range(2)]
+        steep_cells = SteepCells()
+        self.layers = [SlopeLayer(client, frame, settings, max_slope_deg, steep_cells) for _ in range(2)]
         self._path_layer, self._local_layer = self.layers
 
     @property
