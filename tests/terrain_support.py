@@ -4,10 +4,13 @@ import json
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import rasterio
 from affine import Affine
+from cairn_client import Client
+from cairn_client.models import Answer
 from numpy.typing import NDArray
 
 from support import Endpoint, start_cairn, write_scenario
@@ -52,3 +55,19 @@ def start_terrain_fleet(directory: Path) -> Iterator[dict[str, Endpoint]]:
         assert "nodes are ready" in next(lines, "")
         entries = json.loads((directory / "state/endpoints.json").read_text())
         yield {name: Endpoint(entry["url"], entry["token"]) for name, entry in entries.items()}
+
+
+class ListedTilesClient:
+    """Answers as a robot to which the node of `client` has delivered its tiles: of a redundant one it has a summary."""
+
+    def __init__(self, client: Client) -> None:
+        self._client = client
+        self.get_fleet, self.get_payload = client.get_fleet, client.get_payload
+
+    def query_area(self, *arguments: str | None, select: str = "best", **options: Any) -> Answer:
+        answer = self._client.query_area(*arguments, **options)
+        if select == "all" and answer.missing is not None:
+            listed_ids = {header.id for header in answer.observations}
+            features = self._client.query_area(*arguments, select=select, **options).features
+            answer.missing += [it for it in features if it.properties.id not in listed_ids]
+        return answer

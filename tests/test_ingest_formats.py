@@ -270,12 +270,16 @@ def test_a_band_that_does_not_name_elevation_is_ambiguous(tmp_path, dtype, label
     assert len(read_slopes_deg(read_file(path, is_elevation=True, **TIME))) == 400
 
 
-@pytest.mark.parametrize("values", [np.linspace(-0.2, 0.9, 400), np.arange(400) // 200], ids=["index", "mask"])
-def test_only_a_sidecar_makes_an_index_or_a_mask_elevation(tmp_path, values):
+@pytest.mark.parametrize(
+    ("values", "slope_count"), [(np.linspace(-0.2, 0.9, 400), 400), (np.arange(400) // 200, 0)], ids=["index", "mask"]
+)
+def test_only_a_sidecar_makes_an_index_or_a_mask_elevation(tmp_path, values, slope_count):
     path = write_band(tmp_path / "a.tif", values.reshape(20, 20).astype(np.float32))
     with pytest.raises(IngestError, match=r"from -1 to 1.*is_elevation"):
         read_file(path, is_elevation=True, **TIME)
     assert list(read_file(write_sidecar(path, is_elevation=True), **TIME).tiles)
+    # The mask is level, so it counts as a lake.
+    assert len(read_slopes_deg(read_file(path, **TIME))) == slope_count
 
 
 @pytest.mark.parametrize("name", ["Slope.tif", "valley_dem_hillshade.tif"])

@@ -309,6 +309,9 @@ def test_cloud_gives_small_tiles_with_its_heights_and_leaves_a_pond_unknown() ->
         ).all()
         columns, rows = ~ORIGIN @ elevation.transform @ (columns, rows)
         assert np.hypot(columns - 256, rows - 60).min() > 5
+        is_complete = np.isfinite(elevation.values[is_known])
+        assert is_complete.mean() > 0.97
+        columns, is_known = columns[is_complete], is_known & np.isfinite(elevation.values)
         assert np.abs(elevation.values[is_known] - 300 - np.tan(np.radians(7.9)) * columns).max() < 0.07
         assert abs(np.median(slopes.values[is_known]) - 8) <= 0.25
         known_count += is_known.sum()

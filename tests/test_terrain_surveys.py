@@ -8,8 +8,9 @@ import json
 import math
 import os
 import sys
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from datetime import timedelta
+from functools import partial
 from pathlib import Path
 
 import laspy
@@ -26,7 +27,7 @@ from rasterio import warp
 from shapely import affinity
 
 from support import START
-from terrain_support import start_terrain_fleet
+from terrain_support import ListedTilesClient, start_terrain_fleet
 
 SEEDS = range(*map(int, os.environ.get("CAIRN_TERRAIN_SEEDS", "0:6").split(":")))
 CAIRN_INGEST = Path(sys.executable).with_name("cairn-ingest")
@@ -39,6 +40,9 @@ REGIONS = [
 METRES_PER_UNIT = {"m": 1, "ft": 0.3048, "us-ft": 1200 / 3937}
 MAX_SLOPE_DEG, WALL_GRADIENT, SITE_RADIUS_M, PROBE_COUNT = 10, 0.6, 120, 60_000
 LAKE_HEIGHT_M, WATER_CLASS = 299, 9
+# Surveys of which the map cannot know every cell. The troughs have water at their bottom.
+IRREGULAR_TYPES = ["wet_troughs", "missing_pixels", "random_cloud"]
+TROUGH_HALF_WIDTH_M, TROUGH_DEPTH_M, WATER_HALF_WIDTH_M = 0.9, 1.2, 0.1
 
 
 @dataclass
@@ -50,6 +54,11 @@ class Site:
     pits: np.ndarray
     """Rows of x, y, radius and the index of the first survey that has it."""
     lake: shapely.Polygon
+    troughs: shapely.MultiLineString = field(default_factory=shapely.MultiLineString)
+    """They exist from the second survey on."""
+
+    def measure_trough_distances_m(self, points):
+        return np.nan_to_num(shapely.distance(self.troughs, shapely.points(points)), nan=np.inf)
 
     def convert_points(self, points, source_crs, target_crs):
         return np.column_stack(warp.transform(source_crs or self.crs, target_crs or self.crs, *points.T))
@@ -58,6 +67,8 @@ class Site:
         heights = 300 + points @ self.gradient + 0.2 * np.sin(points[:, 0] / 15) * np.cos(points[:, 1] / 19)
         for *centre, radius_m, _ in self.pits[self.pits[:, 3] <= survey_index]:
             heights -= WALL_GRADIENT * np.maximum(radius_m - np.hypot(*(points - centre).T), 0)
+        if survey_index and not self.troughs.is_empty:
+            heights -= TROUGH_DEPTH_M * np.maximum(1 - self.measure_trough_distances_m(points) / TROUGH_HALF_WIDTH_M, 0)
         return heights
 
 
@@ -68,6 +79,7 @@ class Survey:
     """The largest distance between its heights, and at least the 1 m to which finer ones are averaged."""
     reach: shapely.Geometry
     """Contains all ground that its tiles may take for known."""
+    irregular_type: str | None = None
 
 
 def draw_gaps(random, min_width_m):
@@ -78,10 +90,11 @@ def draw_gaps(random, min_width_m):
     return shapely.union_all([*discs, *(strip.buffer(min_width_m * random.uniform(0.5, 1.5)) for strip in strips)])
 
 
-def write_raster_survey(random, site, index, path, crs, unit_m):
-    """Write one raster, or two adjacent sheets of one."""
-    cell_m = random.choice([0.15, 0.3, 0.5, 0.7, 1, 1, 1.4, 2, 5, 8])
-    shape = np.ceil(random.uniform(50, min(200, 500 * cell_m), 2) / cell_m).astype(int)
+def write_raster_survey(random, site, index, path, crs, unit_m, irregular_type=None, base_cell_m=None):
+    """Write one raster, or two adjacent sheets of one. With `base_cell_m`, it spans the site and has no gap."""
+    cell_m = base_cell_m or random.choice([0.15, 0.2] if irregular_type else [0.15, 0.3, 0.5, 0.7, 1, 1, 1.4, 2, 5, 8])
+    sides_m = np.full(2, 240) if base_cell_m else random.uniform(50, min(200, 500 * cell_m), 2)
+    shape = np.ceil(sides_m / cell_m).astype(int)
     centre = random.uniform(-30, 30, 2)
     origin, *steps = site.convert_points(centre + np.array([(0, 0), (1, 0), (0, 1)]), None, crs)
     units_per_m = np.hypot(*(steps - origin))
@@ -90,9 +103,14 @@ def write_raster_survey(random, site, index, path, crs, unit_m):
     rows, columns = np.indices(shape).reshape(2, -1) + 0.5
     points = site.convert_points(np.column_stack(transform @ (columns, rows)), crs, None)
     gaps, nodata = draw_gaps(random, max(2 * cell_m, 1.2)), random.choice([-9999, np.nan, None])
+    gaps = shapely.Polygon() if base_cell_m else gaps
     heights = site.compute_heights(points, index) + random.normal(0, 0.004, len(points))
     heights[shapely.contains_xy(site.lake, points)] = LAKE_HEIGHT_M
     values = np.where(shapely.contains_xy(gaps, points), nodata or 0, (heights + random.normal(0, 0.5)) / unit_m)
+    if irregular_type == "wet_troughs":
+        values[site.measure_trough_distances_m(points) < WATER_HALF_WIDTH_M] = nodata or 0
+    elif irregular_type == "missing_pixels":
+        values[random.random(len(points)) < random.choice([0.02, 0.1, 0.3])] = nodata or 0
     edges = sorted({0, shape[1], random.choice([0, shape[1] // 2 + 1])})
     paths, sheets, has_data = [], [], ~shapely.contains_xy(gaps, points).reshape(shape)
     for left, right in itertools.pairwise(edges):
@@ -112,11 +130,11 @@ def write_raster_survey(random, site, index, path, crs, unit_m):
     # The pixels in the tip of a piece need not touch the others.
     tips = shapely.difference(pieces, shapely.buffer(shapely.buffer(pieces, -cell_m), 1.5 * cell_m))
     reach = shapely.union_all([ground, *narrow_pieces, *tips]).buffer(0.71 * cell_m + 0.25)
-    return paths, Survey(ground, max(cell_m, 1), reach)
+    return paths, Survey(ground, max(cell_m, 1), reach, irregular_type)
 
 
-def write_cloud_survey(random, site, index, path, crs, unit_m):
-    """Write a disc of points on a jittered grid. Half of the sparse ones have a dense centre."""
+def write_cloud_survey(random, site, index, path, crs, unit_m, irregular_type=None):
+    """Write a disc of points, at random or on a jittered grid. Half of the sparse ones have a dense centre."""
     spacing_m, radius_m, centre = (
         random.choice([0.4, 0.7, 1.1, 1.8, 3]),
         random.uniform(40, 90),
@@ -125,10 +143,12 @@ def write_cloud_survey(random, site, index, path, crs, unit_m):
 
     def draw_points(step_m, min_range_m, max_range_m):
         offsets = np.mgrid[-radius_m:radius_m:step_m, -radius_m:radius_m:step_m].reshape(2, -1).T
+        offsets = random.uniform(-radius_m, radius_m, offsets.shape) if irregular_type else offsets
         ranges_m = np.hypot(*offsets.T)
         offsets = offsets[(ranges_m >= min_range_m) & (ranges_m < max_range_m)]
         return centre + offsets + random.uniform(-0.08, 0.08, offsets.shape) * step_m
 
+    spacing_m = random.uniform(1, 1.15) if irregular_type else spacing_m
     dense_range_m = radius_m * random.choice([0, 0.55]) if spacing_m == 1.8 else 0
     points = np.vstack([draw_points(0.5, 0, dense_range_m), draw_points(spacing_m, dense_range_m, radius_m)])
     max_gap_m = 3 * max(spacing_m, 1)
@@ -146,7 +166,7 @@ def write_cloud_survey(random, site, index, path, crs, unit_m):
     cloud.classification = np.where(shapely.contains_xy(site.lake, points), WATER_CLASS, 2)
     cloud.write(path := path.with_suffix(".laz"))
     ground = shapely.Point(centre).buffer(radius_m) - gaps - site.lake
-    return [path], Survey(ground, max(spacing_m, 1), ground.buffer(max_gap_m / 2 + 1))
+    return [path], Survey(ground, max(spacing_m, 1), ground.buffer(max_gap_m / 2 + 1), irregular_type)
 
 
 def draw_site(random, lon, lat):
@@ -170,6 +190,7 @@ def classify_probes(site, surveys, probes, resolution_m):
         is_inside = shapely.contains_xy(survey.ground.buffer(-margin_m - 1), probes)
         is_within_reach = shapely.contains_xy(survey.reach.buffer(diagonal_m), probes)
         is_surveyed |= shapely.contains_xy(survey.ground.buffer(-margin_m - diagonal_m), probes)
+        is_near_pit |= is_within_reach & bool(survey.irregular_type)
         is_near_survey |= shapely.contains_xy(survey.reach, probes)
         for *centre, radius_m, _ in site.pits[site.pits[:, 3] <= index]:
             distances_m = np.hypot(*(probes - centre).T)
@@ -179,7 +200,27 @@ def classify_probes(site, surveys, probes, resolution_m):
     fine_ground = shapely.union_all([survey.ground for survey in surveys if survey.spacing_m <= 1.5])
     narrow_gaps = (fine_ground.buffer(2).buffer(-2) - fine_ground).buffer(-0.1)
     is_near_gap = shapely.contains_xy(narrow_gaps.buffer(diagonal_m + 2), probes)
+    is_near_pit |= site.measure_trough_distances_m(probes) < 12 + diagonal_m
     return is_steep, ~is_near_survey, is_surveyed & ~is_near_pit & ~is_near_gap
+
+
+def sample_wet_troughs(site, surveys):
+    """Return points on the centre lines of the troughs, where a survey shows their walls and their water."""
+    points = shapely.get_coordinates(site.troughs.segmentize(0.5))
+    ground = shapely.union_all([it.ground for it in surveys if it.irregular_type == "wet_troughs"])
+    return points[shapely.contains_xy(ground.buffer(-3), points)]
+
+
+def iter_survey_writers(random, irregular_type):
+    """An irregular survey lies among rasters that would open its steep ground if its tiles lacked that."""
+    if not irregular_type:
+        for _ in range(random.integers(2, 5)):
+            yield random.choice([write_raster_survey, write_cloud_survey])
+        return
+    yield partial(write_raster_survey, base_cell_m=1 if irregular_type == "wet_troughs" else 8)
+    is_cloud = irregular_type == "random_cloud"
+    yield partial(write_cloud_survey if is_cloud else write_raster_survey, irregular_type=irregular_type)
+    yield partial(write_raster_survey, base_cell_m=random.choice([5, 8]))
 
 
 @pytest.fixture(scope="module")
@@ -188,15 +229,21 @@ def robot(tmp_path_factory):
         yield endpoints["offline"]
 
 
-@pytest.mark.parametrize("seed", SEEDS)
-def test_map_opens_gentle_surveyed_ground_and_no_other(robot, tmp_path, seed):
+@pytest.mark.parametrize(
+    ("seed", "irregular_type"), [(it, name) for it in SEEDS for name in (None, IRREGULAR_TYPES[it // 2 % 3])]
+)
+def test_map_opens_gentle_surveyed_ground_and_no_other(robot, tmp_path, seed, irregular_type):
     random = np.random.default_rng(seed)
     lon, lat, systems = REGIONS[seed % len(REGIONS)]
-    lon, lat = lon + seed // 60 % 20 * 0.03, lat + seed % 60 * 0.003
+    lon, lat = lon + seed // 60 % 20 * 0.03 + bool(irregular_type) * 0.7, lat + seed % 60 * 0.003
     site, surveys = draw_site(random, lon, lat), []
     (scan_directory := tmp_path / "scans").mkdir()
-    for index in range(random.integers(2, 5)):
-        write_survey, unit = random.choice([write_raster_survey, write_cloud_survey]), random.choice([*METRES_PER_UNIT])
+    if irregular_type == "wet_troughs":
+        site.troughs = shapely.MultiLineString(
+            [[(x, -60), (x + random.uniform(-5, 5), 60)] for x in range(-45, 46, 30)]
+        )
+    for index, write_survey in enumerate(iter_survey_writers(random, irregular_type)):
+        unit = random.choice([*METRES_PER_UNIT])
         arguments = scan_directory / f"survey-{index}", str(random.choice(systems)), METRES_PER_UNIT[unit]
         paths, survey = write_survey(random, site, index, *arguments)
         surveys.append(survey)
@@ -206,16 +253,31 @@ def test_map_opens_gentle_surveyed_ground_and_no_other(robot, tmp_path, seed):
     robot.run_command(CAIRN_INGEST, scan_directory, "--state-directory", tmp_path / "ledger", "--settling-time-s", "0")
 
     probes = random.uniform(-SITE_RADIUS_M, SITE_RADIUS_M, (PROBE_COUNT, 2))
+    crossings = sample_wet_troughs(site, surveys)[:, np.newaxis] + np.arange(-2, 2.1, 0.2)[:, np.newaxis] * (1, 0)
+    # A coarse tile may not reach another robot: see `test_node_lists_an_older_coarse_tile_that_is_finer`.
+    fine_surveys = [it if it.spacing_m <= 1.5 else replace(it, ground=shapely.Polygon()) for it in surveys]
     ring = site.convert_points(np.array([(-1, -1), (1, -1), (1, 1), (-1, 1), (-1, -1)]) * 160.0, None, "EPSG:4326")
     ground = {"type": "Polygon", "coordinates": [ring.tolist()]}
     for resolution_m in 1, random.choice([0.25, 0.5, 0.8]), random.choice([1.5, 2, 4, 10]):
         frame = MapFrame(lat + random.uniform(-0.1, 0.1), lon, random.choice([0, random.uniform(-3, 3)]))
         options = {"max_age_s": 1, "allow_unverified": True, "max_slope_deg": MAX_SLOPE_DEG, "frame": frame}
-        cost_map = build_map(robot.create_client(), geometry=ground, resolution_m=float(resolution_m), **options)
+        cost_map, delivered_map = (
+            build_map(client, geometry=ground, resolution_m=float(resolution_m), **options)
+            for client in (robot.create_client(), ListedTilesClient(robot.create_client()))
+        )
         with rasterio.open(write_map_files(cost_map, tmp_path / "map")[0]) as dataset:
             columns, rows = np.floor(~dataset.transform @ site.convert_points(probes, None, dataset.crs).T).astype(int)
             is_passable = dataset.read(1)[rows, columns] < 100
         is_steep, is_unsurveyed, is_gentle = classify_probes(site, surveys, probes, resolution_m)
+        is_finely_steep = classify_probes(site, fine_surveys, probes, resolution_m)[0]
+        is_passable_elsewhere = delivered_map.costs[::-1].view(np.uint8)[rows, columns] < 100
+        assert probes[is_passable_elsewhere & is_finely_steep][:3].tolist() == []
+        # A line across a trough has a closed cell within 2 m of its centre.
+        if len(crossings):
+            points = site.convert_points(crossings.reshape(-1, 2), None, dataset.crs)
+            columns, rows = np.floor(~dataset.transform @ points.T).astype(int)
+            costs = cost_map.costs[::-1].view(np.uint8)[rows, columns].reshape(crossings.shape[:2])
+            assert crossings[costs.max(axis=1) < 100, 10][:3].tolist() == []
         print(f"{resolution_m=:g} steep={is_steep.sum()} gentle={is_gentle.sum()} open={is_passable[is_gentle].sum()}")
         assert not cost_map.skipped_tiles
         assert probes[is_passable & is_steep][:3].tolist() == []

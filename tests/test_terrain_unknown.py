@@ -2,6 +2,9 @@
 
 import itertools
 import json
+import signal
+import socket
+import subprocess
 import sys
 from dataclasses import dataclass, replace
 from datetime import timedelta
@@ -19,14 +22,22 @@ from cairn_client.terrain.costmap import LETHAL_COST, UNKNOWN_COST, build_map
 from cairn_client.terrain.derive import DerivedTile, iter_cloud_tiles, iter_raster_tiles
 from cairn_client.terrain.frame import MapFrame
 from cairn_client.terrain.map_files import write_map_files
-from cairn_client.terrain.tile import ELEVATION_BAND, SLOPE_BAND, Raster, TerrainError, decode_band, encode_tile
+from cairn_client.terrain.tile import (
+    ELEVATION_BAND,
+    SLOPE_BAND,
+    Raster,
+    TerrainError,
+    decode_band,
+    decode_tile,
+    encode_tile,
+)
 from pyproj import CRS
 from rasterio import warp
 from scipy import ndimage
 from shapely.geometry import shape
 
-from support import START, build_box, wait_until
-from terrain_support import ORIGIN, UTM_6N, start_terrain_fleet, write_raster
+from support import START, TIMEOUT_S, build_box, wait_until
+from terrain_support import ORIGIN, UTM_6N, ListedTilesClient, start_terrain_fleet, write_raster
 
 CAIRN_MAP = Path(sys.executable).with_name("cairn-map")
 SITE_INDEXES = itertools.count()
@@ -48,9 +59,9 @@ def derive_tiles(path):
 
 
 def list_known_centres(tiles):
-    """Return the x and y of each cell with a slope."""
-    rasters = [decode_band(tile.payload, SLOPE_BAND) for tile in tiles]
-    centres = [it.transform @ np.add(np.nonzero(np.isfinite(it.values))[::-1], 0.5) for it in rasters]
+    """Return the x and y of each cell with an elevation and a slope."""
+    bands = [decode_tile(tile.payload) for tile in tiles]
+    centres = [a.transform @ np.add(np.nonzero(np.isfinite(a.values + b.values))[::-1], 0.5) for a, b in bands]
     return np.hstack([np.zeros((2, 0)), *centres])
 
 
@@ -150,6 +161,52 @@ def test_one_missing_pixel_makes_its_cell_unknown(tmp_path, missing_value):
     assert {np.nanmax(np.abs(decode_band(tile.payload, ELEVATION_BAND).values - 300)) for tile in tiles} == {0}
 
 
+@pytest.mark.parametrize("missing_share", [0, 0.1])
+def test_partly_measured_cells_close_steep_ground_and_open_none(site, missing_share):
+    """A trough of 2 m has 0.2 m of water at its bottom, and an older survey lacks it."""
+    site.put_raster(create_flat_heights(20, 40), 2)
+    offsets_m = np.abs((np.indices((400, 400))[1] + 0.5) / 10 - 20)
+    is_missing = (offsets_m < 0.1) | (np.random.default_rng(2).random((400, 400)) < missing_share)
+    site.put_raster(np.where(is_missing, np.nan, create_flat_heights(400, 400) + np.minimum(offsets_m, 1)), 1, 0.1)
+    assert site.read_costs(list(itertools.product((19.5, 20.5), range(5, 35)))).tolist() == [LETHAL_COST] * 60
+    assert site.find_passable([(10, 10), (10, 30)]).tolist() == [True, missing_share == 0]
+
+
+@pytest.mark.parametrize("gap_count", [1, 3])
+def test_older_tile_opens_no_step_whose_face_has_no_data(site, gap_count):
+    site.put_raster(heights := create_flat_heights(40, 40), 2)
+    heights[:, 20:] += 1.5
+    heights[:, 20 : 20 + gap_count] = np.nan
+    site.put_raster(heights, 1)
+    assert site.read_costs([(19.5, 20), (20.5 + gap_count, 20)]).tolist() == [LETHAL_COST] * 2
+
+
+def test_slope_along_one_axis_closes_a_strip_and_opens_none(site):
+    heights = create_flat_heights(40, 40) + np.maximum(np.arange(40) - 20, 0)
+    site.put_raster(np.where(np.indices((40, 40))[0] == 10, heights, np.nan), 1)
+    assert site.read_costs([(10, 10.5), (30, 10.5)], resolution_m=0.25).tolist() == [UNKNOWN_COST, LETHAL_COST]
+
+
+def test_partly_measured_edge_does_not_enclose_a_survey(site):
+    site.put_raster(create_flat_heights(20, 20), 24, 5)
+    ranges_m = np.hypot(*(np.indices((400, 400)) - 200)) / 10
+    site.put_raster(np.where(ranges_m < 18, create_flat_heights(400, 400), np.nan), 1, 0.1, (30, 30))
+    assert site.find_passable([(x, 50) for x in range(10, 90)]).all()
+
+
+def test_raster_of_10_m_gives_a_tile(site):
+    assert [tile.kind for tile in site.derive_tiles(create_flat_heights(24, 24), 10)] == ["coarse_terrain_tile"]
+
+
+@pytest.mark.parametrize(("gradient", "step_m"), [(0.01, 0.1), (0.001, 0.01)])
+def test_terraces_of_rounded_heights_are_passable_and_a_lake_among_them_is_not(site, gradient, step_m):
+    ys, xs = np.indices((120, 120))
+    heights = np.where(np.hypot(xs - 60, ys - 90) < 15, 60, xs) * gradient + create_flat_heights(120, 120)
+    site.put_raster(np.round(heights / step_m) * step_m, 1)
+    assert site.find_passable(list(itertools.product([*range(10, 50), *range(70, 115)], range(5, 60, 5)))).all()
+    assert site.read_costs([(60, 90), (50, 90), (70, 90)]).tolist() == [UNKNOWN_COST] * 3
+
+
 def test_tiles_ignore_overviews(tmp_path):
     path, transform = tmp_path / "a.tif", ORIGIN @ Affine.scale(0.25)
     with rasterio.open(write_raster(path, create_flat_heights(80, 80), transform), "r+") as dataset:
@@ -216,6 +273,28 @@ def test_coarse_tile_opens_no_strip_that_a_node_takes_for_covered(site):
     assert site.find_passable([(41.2, 30), (41.2, 80)]).tolist() == [False, True]
 
 
+def test_coarse_tile_opens_no_rim_of_a_footprint_that_hides_an_undelivered_tile(site):
+    site.put_raster(create_flat_heights(20, 20), 24, 5, (-20, -20))
+    site.put_raster(create_flat_heights(40, 40) + (np.arange(40) == 39), 2)
+    site.put_raster(create_flat_heights(50, 39), 1, 1, (0, -5))
+    site.put_raster(create_flat_heights(50, 2), 1, 1, (40.2, -5))
+    site.client = ListedTilesClient(site.client)
+    assert not site.find_passable([(39.5, y) for y in range(1, 40)], resolution_m=0.25).any()
+    assert site.find_passable([(x, 20) for x in np.arange(-5, 5, 0.25)], resolution_m=0.25).all()
+
+
+@pytest.mark.parametrize("cell_m", [1, 2])
+def test_redundant_tile_closes_ground_under_any_number_of_newer_ones(site, cell_m):
+    site.put_raster(create_flat_heights(20, 20), 48, 8)
+    [survey] = site.derive_tiles(heights := create_pit_heights(), cell_m)
+    site.put_tiles([survey], 24)
+    heights[20:40, 20:40] = np.nan
+    payload = encode_tile(Raster(heights, site.origin @ Affine.scale(cell_m), CRS(UTM_6N).to_wkt()), heights * 0)
+    for age_h in range(1, 13):
+        site.put_tiles([replace(survey, payload=payload)], age_h)
+    assert site.read_costs(np.multiply(PIT_WALLS, cell_m)).tolist() == [LETHAL_COST] * 4
+
+
 def test_newer_tiles_replace_an_older_one_also_at_their_seam(site):
     site.put_raster(create_pit_heights(), 2)
     for left in -200, 28:
@@ -279,6 +358,15 @@ def test_sparse_outskirts_of_a_dense_cloud_are_coarse(steps_m):
     assert list_known_centres(tiles).shape[1] > 0.95 * 160**2
 
 
+@pytest.mark.parametrize(
+    ("density", "kind"), [(1, "terrain_tile"), (0.7, "terrain_tile"), (0.3, "coarse_terrain_tile")]
+)
+def test_kind_of_a_random_cloud_follows_its_mean_spacing(density, kind):
+    points = np.random.default_rng(0).uniform(0, 120, (2, round(density * 120**2)))
+    tiles = list(iter_cloud_tiles(*(ORIGIN @ points), np.full(points.shape[1], 300.0), CRS(UTM_6N)))
+    assert list_known_centres([it for it in tiles if it.kind == kind]).size > 0.98 * list_known_centres(tiles).size
+
+
 def test_cloud_marks_narrow_troughs_between_its_cells(site):
     def compute_heights(xs):
         return 300 + 0.22 * np.sin(xs * 2 * np.pi / 5.3)
@@ -327,3 +415,18 @@ def test_failed_run_leaves_no_earlier_file_verified(fleet, tmp_path):
         result = endpoint.run_command(*command, check=False)
         assert (result.returncode, "no longer verified" in result.stderr) == (1, True)
         assert read_files() == (("False", False), content)
+
+    fleet["rover"].run_command(*command)
+    fleet["rover"].run_command(*command, "--help")
+    assert read_files()[0] == ("True", True)
+    assert fleet["rover"].run_command(*command, "--route", tmp_path / "absent.geojson", check=False).returncode == 2
+    assert read_files()[0] == ("False", False)
+
+    fleet["rover"].run_command(*command)
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(TIMEOUT_S)
+        connection_options = ["--url", f"http://127.0.0.1:{server.getsockname()[1]}", "--token", "unused"]
+        with subprocess.Popen([*command, *connection_options]) as process, server.accept()[0]:
+            process.terminate()
+            assert process.wait(TIMEOUT_S) == -signal.SIGTERM
+    assert read_files()[0] == ("False", False)

@@ -125,7 +125,7 @@ def build_map(
     footprints = map(frame.project_footprint, select_hazards(answer, hazard_kinds))
     is_hazard = find_touched_cells(extent, ((it, distance_m + hazard_margin_m) for it, distance_m in footprints))
     mosaic = Mosaic(frame, extent, is_queried, max_slope_deg, partial(client.get_payload, timeout_s=timeout_s))
-    mosaic.draw_tiles(answer, query(kinds=tile_kinds, select="all"), fleet_kinds)
+    mosaic.draw_tiles(answer, query(kinds=tile_kinds, select="all", include=["missing"]), fleet_kinds)
     mosaic.costs[is_hazard] = LETHAL_COST
     return CostMap(
         frame, extent, answer, check, mosaic.costs, mosaic.ages_h, is_hazard, is_queried, mosaic.skipped_tiles

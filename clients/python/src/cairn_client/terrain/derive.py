@@ -7,7 +7,7 @@ resampled before the map, and a vertical offset between two sources makes no slo
 import itertools
 import math
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from affine import Affine
@@ -19,8 +19,10 @@ from scipy.spatial import Delaunay, KDTree, QhullError
 
 from .datum import fit_local_frame
 from .footprint import Footprint
+from .lakes import MAX_LAKE_WINDOW_COUNT, find_lakes
 from .partition import Mask, iter_parts
-from .resample import MAX_LAKE_WINDOW_COUNT, Axis, find_lakes, read_cells
+from .resample import Axis, read_cells
+from .slopes import compute_min_slopes_deg, compute_slopes_deg
 from .tile import (
     COARSE_TILE_KIND,
     MAX_CELL_M,
@@ -43,13 +45,16 @@ MAX_GAP_CELL_COUNT = 3
 CELL_POSITIONS = [(0.5, 0.5), *itertools.product((0.25, 0.75), repeat=2)]
 # A cloud's spacing is averaged over a square of this many cells.
 SPACING_WINDOW_COUNT = 7
-# A random cloud of 1 point per m² has such spacings by chance, in fewer than that many adjacent cells.
-MAX_CHANCE_SPACING_M, MIN_SPARSE_CELL_COUNT = 1.85, 150
+# That average exceeds the mean spacing of a random cloud, whose large triangles have most of its ground. So ground is
+# sparse only near a square of this many cells that has under this share in fine triangles, or above that average.
+SHARE_WINDOW_COUNT, MIN_FINE_SHARE, MAX_CHANCE_SPACING_M = 13, 0.12, 2.5
 # No fine or coarse region of a cloud is narrower, so that a footprint can follow their border.
 MIN_REGION_CELL_COUNT = 5
 # Dense scan lines that are 1.9 m apart count as a grid of 1.5 m. At 1, most random clouds of 2 points per m² would too.
 LINE_SPACING_FACTOR = 0.79
 MAX_SPACING_SAMPLE_COUNT = 10_000
+# A cell's side on the ground over its nominal one. Polar stereographic projections reach 1.031.
+MAX_PROJECTION_SCALE = 1.04
 
 
 @dataclass(frozen=True)
@@ -59,24 +64,13 @@ class DerivedTile:
     kind: str
 
 
-def compute_differences(heights: Values, axis: int) -> Values:
-    """Return the rise per cell: between both neighbours, or to the only known one, so that edges leave no seam."""
-    rises = np.diff(heights, axis=axis, prepend=np.nan, append=np.nan)
-    before, after = np.delete(rises, -1, axis), np.delete(rises, 0, axis)
-    return np.where(np.isnan(before), after, np.where(np.isnan(after), before, (before + after) / 2))
-
-
-def compute_slopes_deg(heights: Values, to_metres: Affine) -> Values:
-    inverse = ~to_metres
-    per_column, per_row = compute_differences(heights, 1), compute_differences(heights, 0)
-    gradient = np.hypot(per_column * inverse.a + per_row * inverse.d, per_column * inverse.b + per_row * inverse.e)
-    return np.where(np.isnan(heights), np.nan, np.degrees(np.arctan(gradient)))
-
-
 def iter_block_tiles(
     elevation: Raster, slopes_deg: Values, masks: Mapping[str, Mask], interior: tuple[slice, slice]
 ) -> Iterator[DerivedTile]:
-    """Yield the tiles of the rows and columns `interior`. `masks` has the known cells of each kind."""
+    """Yield the tiles of the rows and columns `interior`. `masks` has the cells of each kind.
+
+    A slope without an elevation is a lower bound, and an elevation without a slope is a lake.
+    """
     transform = elevation.transform @ Affine.translation(interior[1].start, interior[0].start)
     for kind, is_known in masks.items():
         for box, is_in_part, footprint in iter_parts(is_known[interior], transform, elevation.crs_wkt):
@@ -105,7 +99,7 @@ def iter_raster_tiles(
         raise TerrainError("the raster has no coordinate system")
     crs_wkt = CRS(crs.to_wkt()).to_2d().to_wkt()
     cell_m = measure_cell_m(fit_local_frame(dataset.transform, crs_wkt, dataset.width / 2, dataset.height / 2)[1])
-    if max(cell_m) > MAX_CELL_M:
+    if max(cell_m) > MAX_CELL_M * MAX_PROJECTION_SCALE:
         raise TerrainError(f"the raster's cells of {max(cell_m):.1f} m are above {MAX_CELL_M} m, too large for slopes")
     x_factor, y_factor = (max(round(CELL_M / side_m), 1) for side_m in cell_m)
     column_count, row_count = round(dataset.width / x_factor), round(dataset.height / y_factor)
@@ -117,13 +111,19 @@ def iter_raster_tiles(
     for (top, bottom), (left, right) in itertools.product(split_evenly(row_count), split_evenly(column_count)):
         rows = range(max(top - margin, 0), min(bottom + margin, row_count))
         columns = range(max(left - margin, 0), min(right + margin, column_count))
-        heights, lows, highs = read_cells(dataset, axes, rows, columns, metres_per_unit)
+        missing_shares, heights, lows, highs = read_cells(dataset, axes, rows, columns, metres_per_unit)
         if np.isnan(heights).all():
             continue
         elevation = Raster(heights, transform @ Affine.translation(columns.start, rows.start), crs_wkt)
         to_metres = fit_metric_transform(elevation)
-        slopes_deg, is_lake = compute_slopes_deg(heights, to_metres), find_lakes(lows, highs, measure_cell_m(to_metres))
+        is_lake = find_lakes(lows, highs, measure_cell_m(to_metres))
+        slopes_deg = compute_slopes_deg(heights, to_metres)
+        is_known = np.isfinite(slopes_deg) & (missing_shares == 0)
+        # The mean of a partly measured cell is off its centre, which can flatten the slopes of its neighbours.
+        complete_slopes_deg = compute_slopes_deg(np.where(missing_shares == 0, heights, np.nan), to_metres)
+        slopes_deg = np.fmax.reduce([slopes_deg, complete_slopes_deg, compute_min_slopes_deg(heights, to_metres)])
         slopes_deg[is_lake] = np.nan
+        elevation = replace(elevation, values=np.where(is_known | is_lake, heights, np.nan))
         kind = TILE_KIND if max(cell_m) <= MAX_FINE_SPACING_M else COARSE_TILE_KIND
         interior = np.s_[top - rows.start : bottom - rows.start, left - columns.start : right - columns.start]
         yield from iter_block_tiles(elevation, slopes_deg, {kind: np.isfinite(slopes_deg) | is_lake}, interior)
@@ -181,16 +181,19 @@ def sharpen_heights(heights: Values) -> Values:
 def find_fine_cells(spacings_m: Values) -> Mask:
     """Return the regions whose heights are at most `MAX_FINE_SPACING_M` apart. A spacing of 0 is unknown."""
     is_known = spacings_m > 0
-    sums, counts = (ndimage.uniform_filter(it, SPACING_WINDOW_COUNT) for it in (spacings_m, is_known.astype(float)))
-    means_m = np.divide(sums, counts, out=np.zeros_like(sums), where=is_known)
+
+    def compute_means(values: Values | Mask, size: int) -> Values:
+        sums, counts = (ndimage.uniform_filter(it.astype(float), size) for it in (values * is_known, is_known))
+        return np.asarray(np.divide(sums, counts, out=np.full_like(sums, np.nan), where=is_known))
+
     # The margin exceeds the rounding of coordinates.
-    labels, _ = ndimage.label(means_m > MAX_FINE_SPACING_M + 0.01)
-    is_sparse_label = np.bincount(labels.ravel()) >= MIN_SPARSE_CELL_COUNT
-    is_sparse_label[labels[means_m > MAX_CHANCE_SPACING_M]] = True
-    is_sparse_label[0] = False
+    max_spacing_m, means_m = MAX_FINE_SPACING_M + 0.01, compute_means(spacings_m, SPACING_WINDOW_COUNT)
+    is_seed = compute_means(spacings_m <= max_spacing_m, SHARE_WINDOW_COUNT) < MIN_FINE_SHARE
+    is_seed |= means_m > MAX_CHANCE_SPACING_M
+    is_sparse = (means_m > max_spacing_m) & ndimage.maximum_filter(is_seed, SHARE_WINDOW_COUNT)
     # The border becomes coarse, because a fine tile hides older fine ones.
     window = np.ones((MIN_REGION_CELL_COUNT, MIN_REGION_CELL_COUNT), bool)
-    return np.asarray(ndimage.binary_opening(~ndimage.binary_dilation(is_sparse_label[labels], window), window))
+    return np.asarray(ndimage.binary_opening(~ndimage.binary_dilation(is_sparse, window), window))
 
 
 def find_first_edge(coordinates: Values) -> float:
@@ -248,7 +251,8 @@ def iter_cloud_tiles(
         to_metres = fit_metric_transform(elevation)
         layers = [heights[0], *map(sharpen_heights, heights[1:])]
         slopes_deg = np.fmax.reduce([compute_slopes_deg(layer, to_metres) for layer in layers])
-        is_known = np.isfinite(slopes_deg) & np.isfinite(elevation.values)
-        is_fine = find_fine_cells(spacings * max(measure_cell_m(to_metres)))
-        masks = {TILE_KIND: is_known & is_fine, COARSE_TILE_KIND: is_known & ~is_fine}
+        elevation = replace(elevation, values=np.where(np.isfinite(slopes_deg), heights[0], np.nan))
+        slopes_deg = np.fmax(slopes_deg, compute_min_slopes_deg(heights[0], to_metres))
+        has_slope, is_fine = np.isfinite(slopes_deg), find_fine_cells(spacings * max(measure_cell_m(to_metres)))
+        masks = {TILE_KIND: has_slope & is_fine, COARSE_TILE_KIND: has_slope & ~is_fine}
         yield from iter_block_tiles(elevation, slopes_deg, masks, (interior, interior))

@@ -13,7 +13,7 @@ from shapely.errors import ShapelyError
 from shapely.geometry import LineString, Point, Polygon, mapping, shape
 from shapely.geometry.base import BaseGeometry
 
-from ..models import Header
+from ..models import Header, MissingScan
 
 # Cairn's edges are straight in degrees, and so curved in the map frame. Pieces this short deviate by under 1 cm.
 MAX_EDGE_DEGREES = 0.002
@@ -86,7 +86,7 @@ class MapFrame:
         geometry = convert_lines(geometry, lambda points: split_edges(points, MAX_EDGE_M))
         return dict(mapping(self.unproject_geometry(geometry)))
 
-    def project_footprint(self, header: Header) -> tuple[BaseGeometry, float]:
+    def project_footprint(self, header: Header | MissingScan) -> tuple[BaseGeometry, float]:
         """Return a point, line or polygon, and the distance in metres from it that the footprint includes.
 
         The disc of `radius_m` contains the footprint, and stands in for one that cannot be projected.

@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import signal
 import sys
 from pathlib import Path
 from typing import Any
@@ -69,13 +70,36 @@ def fetch_map(options: argparse.Namespace) -> CostMap:
         )
 
 
-def write_map(options: argparse.Namespace) -> None:
+def mark_earlier_map() -> None:
+    """Mark the files of --output as unverified. The other options may be invalid."""
+    parser = argparse.ArgumentParser(add_help=False)
+    parser.add_argument("--output", type=Path, nargs="?")
+    if (output := parser.parse_known_args()[0].output) and output.name:
+        for path in mark_map_unverified(output):
+            print(f"warning: {path} has an earlier map, which is no longer verified", file=sys.stderr)
+
+
+def handle_termination(signal_number: int, _: object) -> None:
+    """An exception would wait for the threads that fetch tiles, during which a service manager may send SIGKILL."""
     try:
+        mark_earlier_map()
+    finally:
+        signal.signal(signal_number, signal.SIG_DFL)
+        signal.raise_signal(signal_number)
+
+
+def write_map() -> None:
+    for signal_number in signal.SIGTERM, signal.SIGHUP:
+        if signal.getsignal(signal_number) == signal.SIG_DFL:
+            signal.signal(signal_number, handle_termination)
+    try:
+        options = parse_options()
         cost_map = fetch_map(options)
         paths = write_map_files(cost_map, options.output)
-    except BaseException:
-        for path in mark_map_unverified(options.output):
-            print(f"warning: {path} has an earlier map, which is no longer verified", file=sys.stderr)
+    except BaseException as error:
+        # --help exits with 0.
+        if not isinstance(error, SystemExit) or error.code:
+            mark_earlier_map()
         raise
     if not cost_map.check:
         print(f"warning: hazards may be missing: {cost_map.check}", file=sys.stderr)
@@ -92,9 +116,8 @@ def write_map(options: argparse.Namespace) -> None:
 
 
 def main() -> None:
-    options = parse_options()
     try:
-        write_map(options)
+        write_map()
     except UnverifiedError as error:
         sys.exit(
             f"error: hazards may be missing, so no map was written: {error}. "

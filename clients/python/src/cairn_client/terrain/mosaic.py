@@ -5,7 +5,7 @@ knows. So tiles are drawn from the best down, and a redundant one counts whereve
 """
 
 import math
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -18,10 +18,10 @@ from shapely import affinity
 from shapely.geometry.base import BaseGeometry
 
 from ..errors import NotFoundError
-from ..models import Answer, Kind, RankedHeader
+from ..models import Answer, Kind, MissingScan, RankedHeader
 from .coverage import Coverage, Mask, Patch, Window, clip_window, iter_patch_windows, select_cells
 from .datum import fit_transform
-from .footprint import MAX_EXCESS_M
+from .footprint import MAX_EXCESS_M, MIN_TOLERANCE_M
 from .frame import MapFrame
 from .grid import Extent
 from .hazards import is_withdrawal
@@ -30,10 +30,13 @@ from .tile import MAX_CELL_M, TILE_KIND, TILE_KINDS, Raster, TerrainError, decod
 UNKNOWN_COST, LETHAL_COST = -1, 100
 UNKNOWN_AGE_H = 65535
 FETCH_THREAD_COUNT = 4
-# Of each kind, for one cell. It bounds the time where a standing robot has repeated a scan.
+# Of each kind, for one cell. Further ones close ground and open none, because the time of `Coverage` grows with the
+# square of the overlapping tiles, as where a standing robot has repeated a scan.
 MAX_REDUNDANT_TILE_COUNT = 8
 # Ground that is this far inside the footprints of fine tiles is not their margin.
 FOOTPRINT_RIM_M = MAX_EXCESS_M + 1
+# The footprint of a rectangular tile is this far from its cells.
+MIN_FOOTPRINT_MARGIN_M = 2 * MIN_TOLERANCE_M
 # A node takes a narrower gap between footprints for covered.
 MAX_HIDDEN_GAP_M = 2
 UNCONFIRMED_CAUSE = "its robot is revoked, and the operator has not confirmed it"
@@ -88,7 +91,7 @@ class Mosaic:
         self.skipped_tiles: dict[str, str] = {}
 
     def draw_tiles(self, answer: Answer, full_answer: Answer, kinds: Mapping[str, Kind]) -> None:
-        """`full_answer` is that of the same query with `select="all"`."""
+        """`full_answer` is that of the same query with `select="all"` and `include=["missing"]`."""
         listed_tiles = {tile.id: tile for tile in list_tiles(answer)}
         self.skipped_tiles |= {tile.id: UNCONFIRMED_CAUSE for tile in listed_tiles.values() if tile.is_unconfirmed}
         tiles = [
@@ -104,7 +107,7 @@ class Mosaic:
             payloads = {it.id: executor.submit(self._fetch_payload, it).result for it in tiles if it.id in listed_tiles}
             self._draw_kind(fine_tiles, payloads, answer, self._coverage.find_known_cells)
             if coarse_tiles:
-                self._block_gaps(fine_tiles)
+                self._block_gaps(fine_tiles, full_answer.missing_scans)
                 # The cells of coarse tiles differ sevenfold, so a newer one does not replace an older one.
                 is_fine = self._coverage.find_known_cells(everywhere)
                 self._draw_kind(coarse_tiles, payloads, answer, is_fine.__getitem__)
@@ -123,13 +126,16 @@ class Mosaic:
         """A listed tile counts in every cell, and a redundant one in all but those of `find_decided_cells`."""
         redundant_counts = np.zeros(self._shape, np.uint8)
         for tile in tiles:
+            # A forgotten correction may have withdrawn a tile, so it closes ground and opens none.
+            may_open = not tile.has_unknown_corrections
             if not (is_listed := tile.id in listed_payloads):
                 window, footprint = self._locate_footprint(tile)
-                is_needed = self._is_queried[window] & (redundant_counts[window] < MAX_REDUNDANT_TILE_COUNT)
-                is_needed &= ~(find_decided_cells(window) | self._is_blocked[window])
+                is_needed = self._is_queried[window] & ~(find_decided_cells(window) | self._is_blocked[window])
                 is_needed = select_cells(is_needed, window, footprint)
                 if not is_needed.any():
                     continue
+                is_needed &= redundant_counts[window] < MAX_REDUNDANT_TILE_COUNT
+                may_open &= bool(is_needed.any())
                 redundant_counts[window] += is_needed
             try:
                 payload = listed_payloads.get(tile.id, partial(self._fetch_payload, tile))()
@@ -146,8 +152,7 @@ class Mosaic:
                 if lakes:
                     self._block_cells(lakes.window, lakes.maxima >= 0)
                 self._draw_patch(patch, is_counted, compute_age_h(tile, answer))
-                # A forgotten correction may have withdrawn it, so it closes ground and opens none.
-                if not tile.has_unknown_corrections:
+                if may_open:
                     self._coverage.add_patch(patch)
 
     def _draw_patch(self, patch: Patch, is_counted: Mask | bool, age_h: int) -> None:
@@ -165,6 +170,8 @@ class Mosaic:
             raise TerrainError(f"its cells are empty, or larger than {MAX_CELL_M} m")
         costs = convert_to_costs(slopes, self._max_slope_deg)
         is_lake = np.isfinite(elevation.values) & (costs == UNKNOWN_COST)
+        # The slope of a partly measured cell is a lower bound, so it can close the cell and cannot open it.
+        costs[np.isnan(elevation.values) & (costs < LETHAL_COST)] = UNKNOWN_COST
         for rows, columns in (windows := list(iter_patch_windows(costs.shape, cell_m))):
             if len(windows) > 1:
                 to_metres = fit_patch_transform((columns.start + columns.stop) / 2, (rows.start + rows.stop) / 2)
@@ -189,11 +196,19 @@ class Mosaic:
         """A cell that better tiles know stays as it is."""
         self._is_blocked[window] |= is_selected & ~self._coverage.find_known_cells(window)
 
-    def _block_gaps(self, fine_tiles: list[RankedHeader]) -> None:
-        """Keep coarse tiles out of gaps inside fine ones, where a footprint may hide a tile that is not on board."""
-        footprints = (self._frame.project_footprint(tile) for tile in fine_tiles)
-        polygons = [geometry.buffer(distance_m + MAX_HIDDEN_GAP_M / 2) for geometry, distance_m in footprints]
-        ground = self._convert_to_cells(shapely.union_all(polygons).buffer(-FOOTPRINT_RIM_M - MAX_HIDDEN_GAP_M / 2))
+    def _merge_footprints(self, tiles: Iterable[RankedHeader | MissingScan], margin_m: float) -> BaseGeometry:
+        footprints = map(self._frame.project_footprint, tiles)
+        return shapely.union_all([geometry.buffer(distance_m + margin_m) for geometry, distance_m in footprints])
+
+    def _block_gaps(self, fine_tiles: list[RankedHeader], missing_scans: list[MissingScan]) -> None:
+        """Keep coarse tiles out of gaps inside fine ones, where a footprint may hide a tile that is not on board.
+
+        Their rim is blocked only where the node knows of such a tile. Otherwise no robot could cross their edges.
+        """
+        covered = self._merge_footprints(fine_tiles, MAX_HIDDEN_GAP_M / 2)
+        missing_tiles = (it for it in missing_scans if it.kind == TILE_KIND and not it.is_unconfirmed)
+        hidden = covered & self._merge_footprints(missing_tiles, -MIN_FOOTPRINT_MARGIN_M)
+        ground = self._convert_to_cells(covered.buffer(-FOOTPRINT_RIM_M - MAX_HIDDEN_GAP_M / 2) | hidden)
         if not ground.is_empty:
             window = clip_window(np.reshape(ground.bounds, (2, 2)), self._shape)
             self._is_blocked[window] |= self._coverage.find_gaps(window, ground)

@@ -46,7 +46,8 @@ def measure_cell_m(transform: Affine) -> tuple[float, float]:
 
 def encode_tile(elevation: Raster, slopes_deg: Values) -> bytes:
     """Slopes are rounded up, so that no cell looks more passable than it is."""
-    offset_m = float(round(np.nanmedian(elevation.values)))
+    known_heights = elevation.values[np.isfinite(elevation.values)]
+    offset_m = float(round(np.median(known_heights))) if len(known_heights) else 0.0
     heights = np.rint((elevation.values - offset_m) / ELEVATION_STEP_M)
     heights[np.abs(heights) >= -NODATA] = np.nan
     bands = np.nan_to_num([heights, np.ceil(slopes_deg / SLOPE_STEP_DEG)], nan=NODATA).astype(np.int16)
