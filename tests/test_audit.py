@@ -20,7 +20,6 @@ HAZARD = "hazard"
 A, B, C = "station-0", "station-1", "station-2"
 
 
-@pytest.mark.skipif("CAIRN_ASSERT_CLAIMS" not in os.environ, reason="the horizons still state a delay")
 def test_short_audit_finds_no_violation_and_each_planted_defect(tmp_path: Path) -> None:
     isolation = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"] if os.geteuid() == 0 else []
     command = [*isolation, sys.executable, "-m", "tools.audit", tmp_path / "audit", "--short", f"--executable={CAIRN}"]

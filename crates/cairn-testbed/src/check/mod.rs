@@ -33,11 +33,6 @@ use self::deadline::Deadlines;
 use crate::run::{Evidence, Mismatch, Run, StoredCopy, Time, find_rows};
 use crate::scenario::{Availability, Fault, Scenario};
 
-/// Returns whether the rules of claims that the horizons of release 0.5.0 break are asserted.
-pub fn asserts_claims() -> bool {
-    std::env::var_os("CAIRN_ASSERT_CLAIMS").is_some()
-}
-
 pub fn check_run(scenario: &Scenario, run: &Run) -> Verdicts {
     validate_input(&Input::new(scenario, run))
 }

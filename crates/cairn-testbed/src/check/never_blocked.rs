@@ -44,7 +44,6 @@ pub(super) fn validate_run(input: &Input<'_>) -> Verdict {
             MismatchKind::UnknownId => "answer with an id that no client put",
             MismatchKind::NotStored => "answer with an observation that the robot had not stored",
             MismatchKind::FalseCompleteness => "answer with a false complete_through",
-            MismatchKind::OmittedHazard if !super::asserts_claims() => continue,
             MismatchKind::OmittedHazard => OMITTED_HAZARD_RULE,
         };
         verdict.reject_if(true, rule, || input.describe_mismatch(mismatch));

@@ -3,7 +3,8 @@
 //! `north` stores the hole at 303 s and `south` at 305 s. At 1,000 s, `rover` answers without it, under a claim of `island`.
 
 use cairn_model::fleet::NodeId;
-use cairn_testbed::run::{Answer, HeaderArrival, MismatchKind, StatedCompleteness};
+use cairn_testbed::check::{OMITTED_HAZARD_RULE, check_run};
+use cairn_testbed::run::{Answer, HeaderArrival, Run, StatedCompleteness};
 
 use crate::fixture::*;
 
@@ -35,8 +36,9 @@ fn is_false_claim(mut builder: HistoryBuilder, through_s: f64, unheard: &[&str])
         unheard_stations,
     };
     builder.get_recorder(ROVER).record_answer(Answer { completeness: vec![claim], ..Answer::default() });
-    let (_, run) = builder.finish_without_answer();
-    run.evidence.unwrap().mismatches.iter().any(|mismatch| mismatch.kind == MismatchKind::OmittedHazard)
+    let (scenario, run) = builder.finish_without_answer();
+    let loaded = Run::load(&scenario, write_run(&scenario, &run).path()).unwrap();
+    check_run(&scenario, &loaded).count_violations().contains_key(OMITTED_HAZARD_RULE)
 }
 
 #[test]

@@ -19,5 +19,6 @@ mod recall_floor;
 mod relay;
 mod runs;
 mod search;
+mod search_claims;
 mod store;
 mod work;

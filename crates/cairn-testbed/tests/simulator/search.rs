@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use cairn_testbed::check::{REPLICATION_DEADLINE_RULE, RESIDUAL_DEADLINE_RULE, ROUTED_LOSS_RULE};
 use cairn_testbed::scenario::{FaultKind, Scenario};
-use cairn_testbed::search::{Stressor, Trial, Violation, generate_trial, search_faults};
+use cairn_testbed::search::{STALLED_STATION_RULE, Stressor, Trial, Violation, generate_trial, search_faults};
 use cairn_testbed::simulator::{Defect, SimulationOptions, simulate_scenario};
 use clap::ValueEnum;
 use rayon::prelude::*;
@@ -153,7 +153,10 @@ fn fleet_that_cannot_converge_is_reported() {
     let scenario = add_fault(build_scenario(5, 100_000), SOUTH, 0.0..f64::INFINITY, FaultKind::LinkDown { peer: None });
     let violations = Trial { seed: 0, scenario }.find_violations(None);
     let rules: HashSet<_> = violations.iter().map(|violation| violation.rule).collect();
-    assert_eq!(rules, ["custody never released", "not at every station", "still catching up"].into());
+    assert_eq!(
+        rules,
+        ["custody never released", "not at every station", "still catching up", STALLED_STATION_RULE].into()
+    );
 }
 
 #[test]
