@@ -67,9 +67,9 @@ pub fn list_divergences(scenario: &Scenario, simulation: &Simulation) -> Vec<Fin
             status.is_some() && is_unreadable(scenario, station) && !intact.is_subset(&surviving)
         };
         let is_waiting = !status.awaited_stations.is_empty() || scenario.iter_role(Role::Station).any(has_only_copy);
-        // A later station may need the dead one for its admission, and compares state with none before that.
+        // A later station may need a dead one for its admission, and compares state with none before that.
         let may_lack_admission = |station: &NodeId| {
-            status.awaited_stations.iter().any(is_dead)
+            scenario.iter_role(Role::Station).any(|it| is_dead(&it))
                 && [node, *station].iter().any(|it| scenario.find_enrolment_s(*it) > 0.0)
         };
         let awaits_only_dead =
