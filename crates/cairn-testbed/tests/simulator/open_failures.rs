@@ -7,7 +7,7 @@ use std::path::Path;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_testbed::check::{RESIDUAL_DEADLINE_RULE, ROUTED_LOSS_RULE};
 use cairn_testbed::scenario::{ContactRow, FaultKind, Scenario};
-use cairn_testbed::search::{Trial, Violation};
+use cairn_testbed::search::{STALLED_STATION_RULE, Trial, Violation};
 use rayon::prelude::*;
 
 use crate::fixture::build_contact;
@@ -155,6 +155,16 @@ fn station_sends_a_repaired_payload_in_the_pass_in_which_it_found_it_corrupt() {
     let violation =
         find_bug("repaired-payload", "first payload after 20 s", matches_bug, |scenario| scenario.faults.clear());
     assert!(violation.is_none(), "a repaired payload is not sent: {violation:?}");
+}
+
+/// The stations have no terrestrial link, and the satellite that meets both restarts after each pass.
+#[test]
+#[should_panic(expected = "claims never begin")]
+fn stations_claim_through_a_satellite_that_restarts_between_its_passes() {
+    let matches_bug = |_: &Scenario, example: &str| example.contains("through_s -inf");
+    let violation =
+        find_bug("restarting-satellite", STALLED_STATION_RULE, matches_bug, |scenario| scenario.faults.clear());
+    assert!(violation.is_none(), "claims never begin: {violation:?}");
 }
 
 /// A route could reach station-2 at 3,596 s and leave it at 12,593 s, but that station is wiped at 5,172 s.
