@@ -35,4 +35,9 @@ All simulated.
 
 So the rule alone would have found little: the earlier fleets have three entries per robot, and seldom separate their stations. Six more of the 400 broke only other rules: they claimed although too many stations had to be unheard, or starved [an intent behind a crosslink](intent-behind-a-crosslink.md).
 
+## On the new horizons
+
+1,600 unused seeds, with all stressors, had no false claim. Five stalled because [a restarting satellite carried no state](restarting-satellite-carries-no-state.md), and one replicated late.
+Nor had 1,700 seeds on two earlier drafts. They showed that a station which awaits admission beside a dead one keeps others catching up, which the search now expects.
+
 **Tests.** `tests/scenarios/claims.rs` has each exception beside the nearest history that it does not excuse. Two planted defects, which hide the unheard stations or allow one too many, break this rule and no other.
