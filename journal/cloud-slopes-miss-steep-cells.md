@@ -21,6 +21,18 @@ Through a real node, with 400 m of the real raster sampled at 5 points per m² a
 With aligned cells, the chosen one marks 0.96 and 0.90. With 3 cm of noise, 1/8 left only 0.938 open. The first design's target of at most 1.5 impassable cells for each steep one is given up for the target of 0.9.
 Most misses are just above the limit: of the cells a quarter above it, the second, third and last variants marked at least 0.966.
 
+A second reader (a model) proposed a factor on all slopes. These are from the library alone, with the same density and noise (7,771 and 295 steep cells). Each entry is the share of the steep cells that is marked, with aligned cells and half a cell apart, and the least share of the others that is open.
+
+| | At 5° | At 10° |
+| --- | --- | --- |
+| Sharpened by 1/12 | 0.89, 0.92; 0.957 | 0.68, 0.77; 0.998 |
+| And times 1.1 | 0.97, 0.98; 0.927 | 0.93, 0.94; 0.995 |
+| Times 1.25 | 1.00, 1.00; 0.885 | 0.99, 0.98; 0.990 |
+| Plus 0.15 of a slope's excess over the mean of 15 by 15 cells | 0.95, 0.96; 0.942 | 0.88, 0.90; 0.996 |
+| **Plus 0.2 of it** | 0.96, 0.97; 0.936 | 0.92, 0.93; 0.996 |
+
+A factor would close a plane of 9.2°, which the mesh measures exactly, so only the excess is raised. It costs up to 3.2 impassable cells for each steep one, against 1.8. The gain was chosen on this one raster.
+
 ## Coarse tiles
 
 **Cause.** All tiles from 1.5 to 10 m have one kind, so a newer one of 8 m made an older one of 2 m redundant.

@@ -12,3 +12,5 @@ Deleting them always was rejected: their hazards are still real, and a robot may
 **Test.** `test_failed_run_leaves_no_earlier_file_verified` in `tests/test_terrain_unknown.py`.
 
 **Cost.** One copy of the GeoTIFF.
+
+**Two more ways to fail.** A second tester (a model) found that an unreadable GeoJSON file and SIGTERM left the files verified. The options are now parsed inside the same guard, and SIGTERM and SIGHUP mark the files in their handler. The test covers both.

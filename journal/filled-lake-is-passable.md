@@ -19,3 +19,5 @@ I rejected an exception for terraces that have lower ground beside them: a lake 
 **Cost.** Exactly level ground is unknown, also the terraces of a raster with coarse height steps. That raster takes 1.1 to 1.4 CPU seconds, against 0.8.
 
 **Limit.** Heights cannot show a bog, or water whose surface has noise. A narrower pond cannot be told from the equal heights that rounding makes.
+
+The exception for terraces [was made later](rounded-heights-count-as-lakes.md), with a condition on their width.

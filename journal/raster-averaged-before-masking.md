@@ -12,3 +12,5 @@ A threshold, such as half of the pixels, was rejected: a crevice of 0.4 m would 
 **Test.** `test_one_missing_pixel_makes_its_cell_unknown` and `test_tiles_ignore_overviews` in `tests/test_terrain_unknown.py`.
 
 **Cost.** 25 million pixels of 0.05 m take 0.46 CPU seconds, against 0.18. A fine raster with scattered missing pixels loses each cell that has one.
+
+Discarding the whole cell [lost steep ground](partly-measured-cells-lose-their-slopes.md), so its slope is now kept.

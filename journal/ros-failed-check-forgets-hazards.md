@@ -22,3 +22,5 @@ And a redrawing of the terrain grid opened steep ground whose tile the node had 
 **Tests.** tests/test_ros_mask.py, whose seeded test loses headers, fails queries, corrects, retracts and moves. `test_the_mask_has_a_hazard_that_waits_for_the_node` in tests/test_ros.py.
 
 **Cost.** A retraction clears no cell while the check fails. One more query per check while the node lacks a known hazard. The memory grows with the hazards that the bridge has seen, and a restart forgets them, with the track.
+
+The evidence for a retraction [did not suffice](ros-claim-counts-as-retraction.md), and is replaced.

@@ -11,3 +11,5 @@ Follows [ros-receiver-clock](ros-receiver-clock.md), whose author, a model, note
 **Test.** `test_an_old_message_gets_the_fix_of_its_own_clock` in tests/test_ros_queue.py.
 
 **Limit.** A message that is stamped by the leading clock, and published later than the clocks differ, has the stamp and the arrival of a new message by the other clock. Nothing in it tells them apart. A test that is expected to fail shows this.
+
+This rule had [a bug of its own](ros-early-stamp-selects-wrong-clock.md), and is replaced.

@@ -21,3 +21,5 @@ By calculation, the density alone would take scan lines that are 2 m apart for f
 **Test.** `test_sparse_outskirts_of_a_dense_cloud_are_coarse` and `test_stray_points_of_a_dense_cloud_are_no_surface` in `tests/test_terrain_unknown.py`.
 
 **Cost.** At 1 random point per m², the tiles have 81 KB in place of 29, and half of the ground is coarse. From 2 points per m² nothing changes.
+
+That cost [opened steep ground](random-cloud-counts-as-coarse.md), and the last rule is replaced.

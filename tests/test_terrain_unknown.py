@@ -275,9 +275,11 @@ def test_coarse_tile_opens_no_strip_that_a_node_takes_for_covered(site):
 
 def test_coarse_tile_opens_no_rim_of_a_footprint_that_hides_an_undelivered_tile(site):
     site.put_raster(create_flat_heights(20, 20), 24, 5, (-20, -20))
-    site.put_raster(create_flat_heights(40, 40) + (np.arange(40) == 39), 2)
-    site.put_raster(create_flat_heights(50, 39), 1, 1, (0, -5))
-    site.put_raster(create_flat_heights(50, 2), 1, 1, (40.2, -5))
+    [survey] = site.derive_tiles(heights := create_flat_heights(40, 40) + (np.arange(40) == 39))
+    site.put_tiles([survey], 2)
+    heights[:, 39] = np.nan
+    payload = encode_tile(Raster(heights, site.origin, CRS(UTM_6N).to_wkt()), heights * 0)
+    site.put_tiles([replace(survey, payload=payload)], 1)
     site.client = ListedTilesClient(site.client)
     assert not site.find_passable([(39.5, y) for y in range(1, 40)], resolution_m=0.25).any()
     assert site.find_passable([(x, 20) for x in np.arange(-5, 5, 0.25)], resolution_m=0.25).all()

@@ -43,6 +43,9 @@ MAX_GAP_CELL_COUNT = 3
 # A cloud's cell has the highest slope of these positions in it. With the centre alone, a fifth of the steep cells of
 # real terrain looked passable: see journal/terrain-map.md.
 CELL_POSITIONS = [(0.5, 0.5), *itertools.product((0.25, 0.75), repeat=2)]
+# The mesh also flattens local relief, so a slope is raised by this share of its excess over the mean of a square of
+# this many cells. A plane keeps its slope. See journal/cloud-slopes-miss-steep-cells.md.
+RELIEF_GAIN, RELIEF_WINDOW_COUNT = 0.2, 15
 # A cloud's spacing is averaged over a square of this many cells.
 SPACING_WINDOW_COUNT = 7
 # That average exceeds the mean spacing of a random cloud, whose large triangles have most of its ground. So ground is
@@ -178,17 +181,24 @@ def sharpen_heights(heights: Values) -> Values:
     return np.asarray(heights - sum(curvatures) / 12)
 
 
+def compute_window_means(values: Values, size: int) -> Values:
+    """Return the mean of the known values in a square of `size` cells around each known one."""
+    is_known = np.isfinite(values)
+    sums, counts = (ndimage.uniform_filter(it, size) for it in (np.nan_to_num(values), is_known.astype(float)))
+    return np.asarray(np.divide(sums, counts, out=np.full_like(sums, np.nan), where=is_known))
+
+
 def find_fine_cells(spacings_m: Values) -> Mask:
     """Return the regions whose heights are at most `MAX_FINE_SPACING_M` apart. A spacing of 0 is unknown."""
     is_known = spacings_m > 0
 
-    def compute_means(values: Values | Mask, size: int) -> Values:
-        sums, counts = (ndimage.uniform_filter(it.astype(float), size) for it in (values * is_known, is_known))
-        return np.asarray(np.divide(sums, counts, out=np.full_like(sums, np.nan), where=is_known))
-
+    known_spacings_m = np.where(is_known, spacings_m, np.nan)
     # The margin exceeds the rounding of coordinates.
-    max_spacing_m, means_m = MAX_FINE_SPACING_M + 0.01, compute_means(spacings_m, SPACING_WINDOW_COUNT)
-    is_seed = compute_means(spacings_m <= max_spacing_m, SHARE_WINDOW_COUNT) < MIN_FINE_SHARE
+    max_spacing_m, means_m = MAX_FINE_SPACING_M + 0.01, compute_window_means(known_spacings_m, SPACING_WINDOW_COUNT)
+    is_seed = (
+        compute_window_means(np.where(is_known, spacings_m <= max_spacing_m, np.nan), SHARE_WINDOW_COUNT)
+        < MIN_FINE_SHARE
+    )
     is_seed |= means_m > MAX_CHANCE_SPACING_M
     is_sparse = (means_m > max_spacing_m) & ndimage.maximum_filter(is_seed, SHARE_WINDOW_COUNT)
     # The border becomes coarse, because a fine tile hides older fine ones.
@@ -251,6 +261,8 @@ def iter_cloud_tiles(
         to_metres = fit_metric_transform(elevation)
         layers = [heights[0], *map(sharpen_heights, heights[1:])]
         slopes_deg = np.fmax.reduce([compute_slopes_deg(layer, to_metres) for layer in layers])
+        excess_deg = np.maximum(slopes_deg - compute_window_means(slopes_deg, RELIEF_WINDOW_COUNT), 0)
+        slopes_deg = np.minimum(slopes_deg + RELIEF_GAIN * excess_deg, 90)
         elevation = replace(elevation, values=np.where(np.isfinite(slopes_deg), heights[0], np.nan))
         slopes_deg = np.fmax(slopes_deg, compute_min_slopes_deg(heights[0], to_metres))
         has_slope, is_fine = np.isfinite(slopes_deg), find_fine_cells(spacings * max(measure_cell_m(to_metres)))
