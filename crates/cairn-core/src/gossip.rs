@@ -9,6 +9,9 @@
 //! station's incarnations record whose key the manifest lacks. A station's comparison on that link waits too. What the
 //! node has dropped for these reasons, or could not verify, it requests again. An incarnations record that it cannot
 //! verify stays in memory, and takes effect together with the manifest that verifies it.
+//!
+//! To a robot or satellite those records are announced in the urgent lane, ahead of any offer: when a link opens, and as soon
+//! as the node has a new one. The peer's evictions then [wait for them](crate::admission::news).
 
 use std::collections::BTreeSet;
 
@@ -28,6 +31,8 @@ use crate::records::table::{ReceivedRecord, RecordTable, get_robot_subjects};
 
 /// About 6 KB, so that the peer can request the first records while the rest are announced.
 const ANNOUNCEMENT_ENTRY_COUNT: usize = 256;
+/// Bounds the records of one request that leave in the urgent lane, where they delay offers and replies.
+const MAX_URGENT_RECORD_BYTES: usize = 4096;
 /// Bounds a demand's list of streams at 8 KB.
 pub const MAX_OPEN_STREAM_COUNT: usize = 1024;
 /// The kinds that every robot and satellite carries.
@@ -63,12 +68,17 @@ pub fn send_announcement(link: &mut Link, mut entries: Vec<RecordVersion>) {
     }
 }
 
-/// Announces the records that can void receipts in the urgent lane, where no offer overtakes them.
-pub fn announce_losses(records: &RecordTable, link: &mut Link) {
-    let mut entries = list_versions(records, |received| spec::can_void_receipts(received.record.key));
-    entries.truncate(ANNOUNCEMENT_ENTRY_COUNT);
-    entries.retain(|entry| link.exchange_mut().record_announced(entry));
-    link.send_urgent(Message::Announce(RecordList { entries, is_last: false }));
+/// Announces those of `records` that can void receipts in the urgent lane, where no offer overtakes them. A station evicts
+/// nothing, so it gets them with the other records.
+pub fn announce_losses<'a>(link: &mut Link, records: impl IntoIterator<Item = &'a Record>) {
+    if link.peer_role() == Role::Station {
+        return;
+    }
+    let versions = records.into_iter().filter(|record| spec::can_void_receipts(record.key)).map(to_version);
+    let entries: Vec<_> = versions.filter(|entry| link.exchange_mut().record_announced(entry)).collect();
+    for part in entries.chunks(ANNOUNCEMENT_ENTRY_COUNT) {
+        link.send_urgent(Message::Announce(RecordList { entries: part.to_vec(), is_last: false }));
+    }
 }
 
 /// Passes a new version on to the open links that neither `sender` nor its neighbours are at the other end of.
@@ -88,6 +98,7 @@ pub fn forward_record(context: &Context, links: &mut LinkTable, record: &Record,
                 // The page that it replaces can have the same version.
                 link.exchange_mut().forget_announced(record.key);
             }
+            announce_losses(link, [record]);
             link.exchange_mut().request_announcement();
         } else if is_demand && link.peer_role() == Role::Station && context.role == Role::Satellite {
             // The station can still load this satellite for the robot's present pass, which an announcement would miss.
@@ -137,6 +148,7 @@ pub fn request_records(
         };
         if needs_check || (version < Some(entry.version) && !records.has_expired(context, key, entry.version)) {
             entries.push(start_request(link, key, audit));
+            link.exchange_mut().record_prerequisite_version(entry, context.now);
         }
     }
     if announced.is_last {
@@ -167,13 +179,28 @@ pub fn repeat_requests(link: &mut Link, mut keys: Vec<RecordKey>, audit: ClaimAu
     }
 }
 
-pub fn send_requested_records(records: &RecordTable, link: &mut Link, requested: &RecordList) {
+/// The first records that can void receipts overtake the bulk lane, because the peer's evictions wait for them. With
+/// `has_superseded_pages` none does, because those pages must arrive first.
+pub fn send_requested_records(
+    records: &RecordTable,
+    link: &mut Link,
+    requested: &RecordList,
+    has_superseded_pages: bool,
+) {
     let keys = requested.entries.iter().take(ANNOUNCEMENT_ENTRY_COUNT).map(RecordVersion::key);
     let ranked_keys: BTreeSet<_> = keys.map(|key| (spec::get_travel_rank(key), key)).collect();
     for (_, key) in ranked_keys.iter().filter(|(_, key)| records.get_version(*key).is_none()) {
         link.exchange_mut().forget_announced(*key);
     }
-    send_records(link, ranked_keys.into_iter().flat_map(|(_, key)| records.iter_versions(key)));
+    let mut unsent = ranked_keys.into_iter().flat_map(|(_, key)| records.iter_versions(key)).peekable();
+    let (mut total_bytes, can_overtake) = (0, link.peer_role() != Role::Station && !has_superseded_pages);
+    while let Some(record) = unsent.next_if(|record| {
+        total_bytes += record.as_bytes().len();
+        can_overtake && total_bytes <= MAX_URGENT_RECORD_BYTES && spec::can_void_receipts(record.key)
+    }) {
+        link.send_urgent(Message::Record(record.as_bytes().clone()));
+    }
+    send_records(link, unsent);
 }
 
 pub fn send_records<'a>(link: &mut Link, records: impl IntoIterator<Item = &'a Record>) {
@@ -230,8 +257,11 @@ impl<'a> Announcement<'a> {
         let own = own.into_iter().flatten().map(|received| &received.record);
         self.add_records(own.filter(|record| spec::is_postdated(context, record)));
         let receipts = records.iter_subjects(RecordKind::RECEIPT, get_robot_subjects(robot));
-        let recent =
-            receipts.filter(|record| demand.is_none() || spec::is_recent(context, record.key.kind, record.version));
+        // The robot may have released a stream on a receipt that is now revoked, and so has not asked for another.
+        let is_revoked = |record: &Record| context.fleet().get_role(record.key.author).is_none();
+        let recent = receipts.filter(|record| {
+            demand.is_none() || is_revoked(record) || spec::is_recent(context, record.key.kind, record.version)
+        });
         let open = demand.into_iter().flat_map(|demand| &demand.open_streams).take(MAX_OPEN_STREAM_COUNT);
         let streams: BTreeSet<_> = recent.map(|record| record.key.subject).chain(open.copied()).map(StreamId).collect();
         streams.into_iter().for_each(|stream| self.add_covering_receipts(stream));

@@ -189,7 +189,7 @@ impl Node {
     }
 
     /// Names the lower versions of the manifest's pages that are still in force, because the highest ones are from an old
-    /// backup. No peer requests a lower version, so each is sent once on every link, ahead of the first announcement.
+    /// backup. No peer requests a lower version, so each is sent once on every link, ahead of any requested record.
     pub fn set_superseded_pages(&mut self, pages: Vec<Record>) {
         let services = &mut self.services;
         let previous = std::mem::replace(&mut services.superseded_pages, pages);
@@ -223,8 +223,9 @@ impl Node {
         actions.append(&mut services.actions);
         // A station evicts nothing.
         let is_stored = |alias| services.context.role == Role::Station || services.inventory.contains(alias);
+        let is_at_risk = |alias| self.role.is_at_risk(alias);
         for link in services.links.drain_modified() {
-            services.counters.control_bytes_sent += link.flush(now, is_stored, actions);
+            services.counters.control_bytes_sent += link.flush(now, is_stored, is_at_risk, actions);
         }
         headers::poll_actions(services, self.is_manifest_outdated, actions);
     }

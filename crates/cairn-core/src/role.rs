@@ -259,6 +259,11 @@ pub trait RoleHandler: Send {
         false
     }
 
+    /// See [`OfferEntry::is_at_risk`].
+    fn is_at_risk(&self, _alias: Alias) -> bool {
+        false
+    }
+
     /// See [`crate::status::Status::at_risk_count`].
     fn count_copies_at_risk(&self) -> u64 {
         0

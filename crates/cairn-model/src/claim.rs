@@ -83,6 +83,10 @@ pub struct DiskHistory {
     /// up to 0.3.0.
     #[prost(uint64, optional, tag = "15")]
     pub readmission_number: Option<u64>,
+    /// The station is recovering from a loss or knows of a recent revocation, and does not hear from another unrevoked station.
+    /// That one may have lost its disk too. `None` from a release up to 0.5.0.
+    #[prost(bool, optional, tag = "24")]
+    pub has_unheard_station: Option<bool>,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]

@@ -215,6 +215,9 @@ pub struct OfferEntry {
     /// The minutes from the Unix epoch to its capture, or zero if the sender does not state them. Tag 7 was an age.
     #[prost(uint32, tag = "8")]
     capture_minute: u32,
+    /// The sender holds it as a possible last copy of a saved observation. Releases up to 0.5.0 never say so.
+    #[prost(bool, tag = "9")]
+    pub is_at_risk: bool,
 }
 
 impl OfferEntry {
@@ -228,6 +231,7 @@ impl OfferEntry {
             start: range.start,
             suffix_bytes: size_bytes - range.end,
             capture_minute: 0,
+            is_at_risk: false,
         }
     }
 

@@ -4,6 +4,7 @@
 //! never a candidate for eviction (invariant I4).
 
 pub mod eviction;
+pub mod news;
 pub mod offers;
 pub mod relay_rank;
 pub mod waiting;

@@ -25,6 +25,8 @@ pub fn open_link(services: &mut Services, role: &mut dyn RoleHandler, peer: Node
     services.beam.restore_budget(&mut services.links[peer], services.context.now);
     clock::send_reading(&mut services.links[peer], services.context.now, false);
     gossip::send_records(&mut services.links[peer], &services.superseded_pages);
+    let records = [RecordKind::INCARNATIONS, RecordKind::OPERATOR].map(|kind| services.records.iter_kind(kind));
+    gossip::announce_losses(&mut services.links[peer], records.into_iter().flatten());
     headers::open_link(services, peer);
     role.handle_link_event(services, peer, LinkEvent::Opened);
     field_reports::update_report(services);
@@ -311,7 +313,13 @@ fn route_message(
             if !link.is_backbone() && link.exchange().is_announcement_requested() {
                 announce_records(services, role, peer);
             }
-            gossip::send_requested_records(&services.records, &mut services.links[peer], &requested)
+            let has_superseded_pages = !services.superseded_pages.is_empty();
+            gossip::send_requested_records(
+                &services.records,
+                &mut services.links[peer],
+                &requested,
+                has_superseded_pages,
+            )
         }
         Message::AirTime(share) if (0.0..=1.0).contains(&share) => {
             link.assign_share(share.into());

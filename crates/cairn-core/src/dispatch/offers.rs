@@ -5,6 +5,7 @@ use cairn_model::message::{GrantedRange, Message, Offer, OfferEntry, OfferStatus
 use cairn_model::transfer::TransferClass;
 
 use crate::admission::eviction::{SpaceRequest, SpaceStatus};
+use crate::admission::news::awaits_news;
 use crate::admission::offers::{
     OfferDecision, OfferLimits, OfferView, compute_size_limit, compute_space_request, decide_offer, is_custody,
     order_entries,
@@ -43,7 +44,8 @@ pub fn answer_offers(services: &mut Services, role: &mut dyn RoleHandler, peer: 
         let view = create_view(services, peer, role.get_offer_limits(services, peer));
         let request = compute_space_request(&view, &offer.entries);
         if let Some(request) = request
-            && (awaits_news(services, peer) || make_space(services, role, request) == SpaceStatus::DeletionsPending)
+            && (awaits_news(services, Some(peer))
+                || make_space(services, role, request) == SpaceStatus::DeletionsPending)
         {
             return services.links[peer].receiver_mut().restore_offer(offer);
         }
@@ -52,10 +54,6 @@ pub fn answer_offers(services: &mut Services, role: &mut dyn RoleHandler, peer: 
         role.handle_link_event(services, peer, LinkEvent::OfferAnswered { offer: &offer, decisions: &decisions });
     }
     services.admission.remove_peer(peer);
-}
-
-fn awaits_news(Services { context, links, .. }: &Services, peer: NodeId) -> bool {
-    context.role != Role::Station && links[peer].awaits_news(context.now)
 }
 
 /// Evicts for `request`. A relaying satellite tells each linked station which needed copies that takes. The station would

@@ -56,6 +56,7 @@ use crate::timer::Timer;
 enum Lookup {
     Streams(Vec<StreamId>),
     Restoration { station: NodeId, selection: RetiredSelection },
+    NewestPage,
 }
 
 /// The rest of the station, as the archive reads it.
@@ -189,7 +190,11 @@ pub struct Archive {
     /// The read of retired streams in progress.
     lookup: Option<Lookup>,
     is_lookup_failing: bool,
+    /// See [`Self::revive_newest_page`].
+    needs_newest_page: bool,
     has_opened_link: bool,
+    /// See [`Self::set_silent_station`].
+    has_silent_station: bool,
     /// Whether another node may have the station's latest incarnations record. A crash can lose the change to true,
     /// which at worst causes a conflict of records.
     is_record_shared: bool,
@@ -244,7 +249,9 @@ impl Archive {
             has_uncommitted_header_loss: false,
             lookup: None,
             is_lookup_failing: false,
+            needs_newest_page: false,
             has_opened_link: false,
+            has_silent_station: false,
             is_record_shared: !stored.is_record_unshared,
             retirement_candidates: Vec::new(),
             stored_missing_state: (false, None),
@@ -393,6 +400,15 @@ impl Archive {
         }
     }
 
+    pub fn is_recovering(&self) -> bool {
+        self.incarnations.get_record().is_recovering()
+    }
+
+    /// Notes whether a silent station sets [`cairn_model::claim::DiskHistory::has_unheard_station`].
+    pub fn set_silent_station(&mut self, has_silent_station: bool) {
+        self.has_silent_station = has_silent_station;
+    }
+
     /// Signs the changes of `streams` at the next tick, without waiting for the next round.
     pub fn expedite_receipts(&mut self, streams: BTreeSet<StreamId>) {
         self.issuer.expedite_streams(streams);
@@ -521,6 +537,9 @@ impl Archive {
         if !self.is_catching_up() && !self.has_unnamed_outage() {
             self.incarnations.finish_recovery();
         }
+        let is_uncompared =
+            self.is_recovering() && view.iter_other_stations().any(|it| !self.completeness.has_compared_with(it));
+        self.incarnations.set_unheard_station(is_uncompared || self.has_silent_station);
         let readmission_number = view.context.fleet().retractions.readmission_numbers.get(&view.context.id());
         self.incarnations.set_readmission_number(readmission_number.copied().unwrap_or(0));
         let own_key = RecordKey { kind: RecordKind::INCARNATIONS, subject: 0, author: view.context.id() };
@@ -645,7 +664,11 @@ impl Archive {
     }
 
     fn check_peer_stations(&mut self, view: &ArchiveView) {
-        self.restoration.retain_stations(|station| view.context.fleet().get_role(station).is_some());
+        if self.restoration.retain_stations(|station| view.context.fleet().get_role(station).is_some()) {
+            // Robots cache the observations of these streams, and need other receipts in place of the revoked ones.
+            view.held.iter_streams().for_each(|(stream, _)| _ = self.streams.activate_stream(stream, view.context.now));
+            self.revive_newest_page();
+        }
         for (station, record) in view.iter_peer_stations() {
             let has_retired_streams = self.streams.count_retired_items() > 0 || self.streams.is_retiring();
             self.restoration.check_station(station, record, has_retired_streams);

@@ -94,6 +94,11 @@ impl Completeness {
         self.has_compared_with_peer
     }
 
+    /// Returns whether this station has fetched the receipts of `station` since its start.
+    pub fn has_compared_with(&self, station: NodeId) -> bool {
+        self.compared_stations.contains(&station)
+    }
+
     pub fn needs_station_comparison(&self) -> bool {
         !self.has_compared_with_stations
     }

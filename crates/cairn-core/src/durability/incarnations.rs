@@ -129,6 +129,12 @@ impl IncarnationLog {
         self.is_rolled_back
     }
 
+    /// See [`DiskHistory::has_unheard_station`].
+    pub fn set_unheard_station(&mut self, has_unheard_station: bool) {
+        let previous = get_history(&mut self.record).has_unheard_station.replace(has_unheard_station);
+        self.needs_publication |= previous != Some(has_unheard_station);
+    }
+
     /// Notes that the station is not catching up.
     pub fn finish_recovery(&mut self) {
         self.needs_publication |= std::mem::take(&mut get_history(&mut self.record).is_recovering);

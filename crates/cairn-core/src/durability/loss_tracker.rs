@@ -7,6 +7,9 @@
 //! A loss that names no payloads includes everything that the node holds at its news. That set is durable, and a copy
 //! leaves it only once it is saved or absent, so no clock ends its protection. Clocks decide only whether a later arrival
 //! joins the set: while the station recovers, or for [`RECOVERY_CYCLES`]. Its sender had a copy after the loss.
+//!
+//! A node that has lost its records cannot date the losses of a station's history, and may have missed one that the station
+//! does not know of. Each of those includes what the node holds, and no later arrival.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -41,15 +44,42 @@ fn migrate_times(stored: &mut StoredLosses, context: &Context) {
     }
 }
 
+/// What the incarnations records of one station say. Of records that conflict, any may be the later one.
+#[derive(Default)]
+struct StationRecords {
+    /// The record that arrived last.
+    latest: Incarnations,
+    /// The latest time of a signature, on that station's clock.
+    signed_at: Timestamp,
+    named: AliasSet,
+    is_recovering: bool,
+    has_unheard_station: bool,
+}
+
+impl StationRecords {
+    fn from_table(records: &RecordTable, latest: &Record) -> Self {
+        let mut merged = Self { latest: decode_record(latest), ..Self::default() };
+        for record in records.iter_versions(latest.key) {
+            let body = decode_record(record);
+            merged.signed_at = merged.signed_at.max(get_version_time(record.key.kind, record.version));
+            let Some(history) = &body.history else { continue };
+            merged.named.insert_all(&history.lost.to_set().unwrap_or_default());
+            merged.is_recovering |= history.is_recovering;
+            merged.has_unheard_station |= history.has_unheard_station.unwrap_or(body.is_recovering_from_loss());
+        }
+        merged
+    }
+}
+
 #[derive(Default)]
 pub struct LossTracker {
-    /// The newest incarnations record of each station, and the time of its signature on that station's clock.
-    records: BTreeMap<NodeId, (Incarnations, Timestamp)>,
+    records: BTreeMap<NodeId, StationRecords>,
     /// When this node last heard that a station had lost payloads which its record does not name, or had been revoked.
     heard_at: BTreeMap<NodeId, Timestamp>,
     /// The revoked stations whose revocations `heard_at` includes.
     revoked: BTreeSet<NodeId>,
-    /// By member of `heard_at`: the held copies that its loss can include, and that have not been saved since.
+    /// By station: the held copies that its loss can include, and that have not been saved since. This node's own id stands
+    /// for the losses that it has forgotten together with its records.
     included: BTreeMap<NodeId, AliasSet>,
 }
 
@@ -67,12 +97,14 @@ pub struct Exposure {
     losses: Vec<StationLoss>,
     /// When the news of the latest unnamed loss among `losses` arrived.
     heard_at: Option<Timestamp>,
+    /// See [`cairn_model::claim::DiskHistory::has_unheard_station`].
+    has_unheard_station: bool,
 }
 
 impl LossTracker {
     pub fn to_stored(&self, at_risk: &AliasSet) -> StoredLosses {
         let mut named = AliasSet::new();
-        self.records.values().for_each(|(record, _)| named.insert_all(&decode_lost(record)));
+        self.records.values().for_each(|records| named.insert_all(&records.named));
         StoredLosses {
             named: named.to_encoded(),
             heard_at: self.heard_at.iter().map(|(station, time)| (station.0.into(), *time)).collect(),
@@ -93,34 +125,48 @@ impl LossTracker {
         }
     }
 
-    /// Takes the incarnations records that were on the disk, whose losses the node has already acted on.
-    pub fn restore_records(&mut self, records: &RecordTable) {
+    /// Takes the incarnations records that were on the disk, whose losses the node has already acted on. Returns whether the
+    /// node has others' payloads in `held` and no such record, as after the loss of its index.
+    pub fn restore_records(&mut self, context: &Context, records: &RecordTable, held: &AliasSet) -> bool {
         let restored = records.iter_kind(RecordKind::INCARNATIONS);
-        self.records.extend(restored.map(|record| (record.key.author, decode_record(record))));
+        self.records.extend(restored.map(|record| (record.key.author, StationRecords::from_table(records, record))));
+        let is_download = |(stream, _): &(StreamId, &SequenceSet)| stream.source() != context.id();
+        let has_lost_records = self.records.is_empty() && held.iter_streams().any(|stream| is_download(&stream));
+        for (stream, sequences) in held.iter_streams().filter(|stream| has_lost_records && is_download(stream)) {
+            self.included.entry(context.id()).or_default().insert_stream(stream, sequences.clone());
+        }
+        has_lost_records
     }
 
-    /// Takes a station's newest incarnations `record`, while the node has `held`. Returns whether it reports a further loss.
-    pub fn insert_record(&mut self, record: &Record, held: &AliasSet, now: Timestamp) -> bool {
+    /// Takes the incarnations `record` that has just entered `records`, while the node has `held`. Returns whether it reports
+    /// a further loss.
+    pub fn insert_record(&mut self, records: &RecordTable, record: &Record, held: &AliasSet, now: Timestamp) -> bool {
         let station = record.key.author;
-        let (new, signed_at) = decode_record(record);
-        let Some((previous, _)) = self.records.insert(station, (new.clone(), signed_at)) else {
-            // The time of an earlier loss is unknown, so it may be recent.
-            let has_earlier_loss = !new.revoked.is_empty() || new.is_recovering_from_loss();
-            if has_earlier_loss {
-                self.record_loss(station, held, now);
-            }
-            return has_earlier_loss;
-        };
+        let previous = self.records.insert(station, StationRecords::from_table(records, record));
+        let StationRecords { latest: new, named, .. } = &self.records[&station];
+        let has_named_loss = !named.difference(previous.as_ref().map_or(&AliasSet::new(), |it| &it.named)).is_empty();
+        let previous = previous.map(|previous| previous.latest);
         // A wiped station names its earlier disk only once it has heard of that, and keeps its `loss_id`.
-        let has_unheard_loss = new.is_recovering_from_loss() && !self.heard_at.contains_key(&station);
-        let has_unnamed_loss = match (&previous.history, &new.history) {
-            (Some(previous), Some(new)) => previous.loss_id != new.loss_id || has_unheard_loss,
-            _ => previous.get_current().is_some_and(|incarnation| !new.valid.contains(&incarnation)),
+        let is_first_news = !self.heard_at.contains_key(&station);
+        let has_recent_loss = match previous.as_ref().map(|previous| (previous, &previous.history, &new.history)) {
+            // The time of an earlier loss is unknown, so it may be recent.
+            None => !new.revoked.is_empty() || new.is_recovering_from_loss(),
+            Some((_, Some(previous), Some(history))) => {
+                previous.loss_id != history.loss_id || (is_first_news && new.is_recovering_from_loss())
+            }
+            Some((previous, ..)) => previous.get_current().is_some_and(|incarnation| !new.valid.contains(&incarnation)),
         };
-        if has_unnamed_loss {
+        // A station ends its recovery without a payload whose receipts are gone too.
+        let has_past_loss = !held.is_empty()
+            && new.history.is_some()
+            && !new.is_first_disk()
+            && previous.is_none_or(|previous| is_first_news && previous.is_first_disk());
+        if has_recent_loss {
             self.record_loss(station, held, now);
+        } else if has_past_loss {
+            self.included.insert(station, held.clone());
         }
-        has_unnamed_loss || !decode_lost(&new).difference(&decode_lost(&previous)).is_empty()
+        has_named_loss || has_recent_loss || has_past_loss
     }
 
     /// Takes the revoked stations from the manifest, while the node has `held`. Returns whether they have changed.
@@ -202,17 +248,18 @@ impl LossTracker {
     }
 
     pub fn compute_exposure(&self, context: &Context) -> Exposure {
-        let mut exposure = Exposure { now: context.now, losses: Vec::new(), heard_at: None };
+        let mut exposure =
+            Exposure { now: context.now, losses: Vec::new(), heard_at: None, has_unheard_station: false };
         for (station, member) in iter_stations(context) {
             let record = self.records.get(&station).filter(|_| !member.is_revoked);
-            let history = record.and_then(|(record, _)| record.history.as_ref());
-            let is_recovering = history.is_some_and(|history| history.is_recovering);
+            let is_recovering = record.is_some_and(|record| record.is_recovering);
+            exposure.has_unheard_station |= record.is_some_and(|record| record.has_unheard_station);
             let heard_at = (self.heard_at.get(&station).copied())
                 .filter(|time| is_recovering || context.is_within_cycles(*time, RECOVERY_CYCLES));
             // The later of two clocks, and a margin for the origin's, so that one slow clock excludes nothing.
-            let signed_at = record.map_or(Timestamp::MIN, |(_, signed_at)| *signed_at);
+            let signed_at = record.map_or(Timestamp::MIN, |record| record.signed_at);
             let captured_before = heard_at.map(|time| time.max(signed_at).saturating_add(context.cycle_ms()));
-            let named = record.map(|(record, _)| decode_lost(record)).unwrap_or_default();
+            let named = record.map(|record| record.named.clone()).unwrap_or_default();
             exposure.heard_at = exposure.heard_at.max(heard_at);
             if captured_before.is_some() || !named.is_empty() {
                 exposure.losses.push(StationLoss { station, captured_before, named });
@@ -225,6 +272,17 @@ impl LossTracker {
 impl Exposure {
     pub fn count_stations(&self) -> usize {
         self.losses.len()
+    }
+
+    /// Returns how many stations may have lost a payload that the known losses of `station_count` stations can include.
+    pub fn count_possible_losses(&self, station_count: usize) -> usize {
+        station_count + usize::from(station_count > 0 && self.has_unheard_station)
+    }
+
+    /// Returns the sequences of `stream` that a station names as lost.
+    pub fn collect_named(&self, stream: StreamId) -> SequenceSet {
+        let named = self.losses.iter().filter_map(|loss| loss.named.get_stream(stream));
+        named.fold(SequenceSet::new(), |union, sequences| union | sequences)
     }
 
     pub fn has_unnamed_loss(&self) -> bool {
@@ -248,10 +306,6 @@ fn iter_stations(context: &Context) -> impl Iterator<Item = (NodeId, &Member)> {
     (0..).map(NodeId).zip(&context.fleet().nodes).filter(|(_, member)| member.role == Role::Station)
 }
 
-fn decode_record(record: &Record) -> (Incarnations, Timestamp) {
-    (Incarnations::decode(record.body()).unwrap_or_default(), get_version_time(record.key.kind, record.version))
-}
-
-fn decode_lost(record: &Incarnations) -> AliasSet {
-    record.history.as_ref().and_then(|history| history.lost.to_set().ok()).unwrap_or_default()
+fn decode_record(record: &Record) -> Incarnations {
+    Incarnations::decode(record.body()).unwrap_or_default()
 }

@@ -133,9 +133,9 @@ impl Restoration {
         })
     }
 
-    /// Forgets the stations that the manifest has revoked.
-    pub fn retain_stations(&mut self, is_active: impl Fn(NodeId) -> bool) {
-        self.peers.retain(|station, _| is_active(*station));
+    /// Forgets the stations that the manifest has revoked. Returns whether there were any.
+    pub fn retain_stations(&mut self, is_active: impl Fn(NodeId) -> bool) -> bool {
+        self.peers.extract_if(.., |station, _| !is_active(*station)).count() > 0
     }
 
     /// Takes the round of a receipt of `station`, whose newest incarnations record is `record`.

@@ -24,8 +24,6 @@ pub const LONG_LINK_PERIOD_MS: i64 = 600_000;
 const REPAIR_DELAY_MS: i64 = 10_000;
 /// With half of a slow link, the payload that an overdue reply grants has started within this time.
 const SLOW_START_MS: i64 = 5000;
-/// Evictions wait for news of a loss until this long after a link opens, which leaves time for promise 4.
-const NEWS_TIMEOUT_MS: i64 = 5000;
 /// Bounds the memory of a set of aliases that a peer sends in parts. 4,000 robots that start 64 times have this many streams.
 pub const MAX_STREAM_COUNT: usize = 1 << 18;
 
@@ -102,11 +100,6 @@ impl Link {
 
     pub fn opened_at(&self) -> Timestamp {
         self.opened_at
-    }
-
-    /// Returns whether this new link is about to bring a record that may make last copies of what an eviction would take.
-    pub fn awaits_news(&self, now: Timestamp) -> bool {
-        self.exchange().blocks_claims() && !has_elapsed(now, self.opened_at, NEWS_TIMEOUT_MS)
     }
 
     pub fn scheduler(&self) -> &LinkScheduler {
@@ -242,7 +235,13 @@ impl Link {
     }
 
     /// See [`LinkScheduler::flush`].
-    pub fn flush(&mut self, now: Timestamp, is_stored: impl Fn(Alias) -> bool, actions: &mut Vec<Action>) -> u64 {
+    pub fn flush(
+        &mut self,
+        now: Timestamp,
+        is_stored: impl Fn(Alias) -> bool,
+        is_at_risk: impl Fn(Alias) -> bool,
+        actions: &mut Vec<Action>,
+    ) -> u64 {
         if !self.pending_acknowledgements.is_empty() {
             let entries = std::mem::take(&mut self.pending_acknowledgements);
             self.send_urgent(Message::Acknowledge(Offer { entries, ..Offer::default() }));
@@ -250,6 +249,6 @@ impl Link {
         // These precede the offers, for which a full satellite would otherwise evict the copies that they name or endanger.
         let (peer, missing_bytes) = (self.peer(), self.pending_missing.iter().map(Bytes::len).sum::<usize>());
         actions.extend(self.pending_missing.drain(..).map(|bytes| Action::Send { peer, bytes, is_bulk: false }));
-        missing_bytes as u64 + self.scheduler.flush(now, is_stored, actions)
+        missing_bytes as u64 + self.scheduler.flush(now, is_stored, is_at_risk, actions)
     }
 }

@@ -1,6 +1,6 @@
 //! The exchange of records on one link: which versions both ends know of, and when to announce more.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_model::Timestamp;
 use cairn_model::fleet::Fleet;
@@ -43,8 +43,10 @@ pub struct RecordExchange {
     timer: Timer,
     /// The receipts and incarnations that this station has requested in order to compare state.
     awaited: BTreeSet<RecordKey>,
-    /// The requested records that can void receipts, and have not arrived.
-    prerequisites: BTreeSet<RecordKey>,
+    /// The requested records that can void receipts, and have not arrived, with their announced versions, or 0.
+    prerequisites: BTreeMap<RecordKey, u64>,
+    /// When a member of `prerequisites` was last requested.
+    prerequisite_requested_at: Timestamp,
     /// The incarnations records of unrevoked stations that the peer has sent, and whose keys the manifest lacks.
     unverified_incarnations: BTreeSet<RecordKey>,
     /// The claims that were dropped because of [`Self::blocks_claims`].
@@ -128,7 +130,23 @@ impl RecordExchange {
     }
 
     pub fn await_prerequisite(&mut self, key: RecordKey) {
-        self.prerequisites.insert(key);
+        self.prerequisites.entry(key).or_default();
+    }
+
+    /// Notes the announcement `entry` that has caused a request at `now`, if that is of a prerequisite.
+    pub fn record_prerequisite_version(&mut self, entry: &RecordVersion, now: Timestamp) {
+        if let Some(version) = self.prerequisites.get_mut(&entry.key()) {
+            (*version, self.prerequisite_requested_at) = (entry.version.max(*version), now);
+        }
+    }
+
+    pub fn iter_prerequisites(&self) -> impl Iterator<Item = (RecordKey, u64)> {
+        self.prerequisites.iter().map(|(key, version)| (*key, *version))
+    }
+
+    /// Returns the time of the last request of a prerequisite, or `None` unless [`Self::blocks_claims`].
+    pub fn get_prerequisite_request_time(&self) -> Option<Timestamp> {
+        self.blocks_claims().then_some(self.prerequisite_requested_at)
     }
 
     /// Returns whether the peer knows of something that may void its receipts, and that this node has not applied.

@@ -605,13 +605,20 @@ impl LinkScheduler {
 
     /// Appends this link's pending actions, and returns the control bytes among them. `is_stored` is false for a
     /// payload that this node has evicted since it was queued.
-    pub fn flush(&mut self, now: Timestamp, is_stored: impl Fn(Alias) -> bool, actions: &mut Vec<Action>) -> u64 {
+    pub fn flush(
+        &mut self,
+        now: Timestamp,
+        is_stored: impl Fn(Alias) -> bool,
+        is_at_risk: impl Fn(Alias) -> bool,
+        actions: &mut Vec<Action>,
+    ) -> u64 {
         self.latest_used_at = self.latest_used_at.max(now);
         let earlier_count = self.messages.len();
         if let Some(cancelled) = self.queue.take_cancelled() {
             self.send_message(Message::Cancel(cancelled.to_encoded()).into_bytes(), false);
         }
-        while let Some(offer) = self.build_offer(now, &is_stored) {
+        while let Some(mut offer) = self.build_offer(now, &is_stored) {
+            offer.entries.iter_mut().for_each(|entry| entry.is_at_risk = is_at_risk(entry.alias()));
             self.send_message(Message::Offer(offer).into_bytes(), false);
         }
         // This direction's payloads wait for its offers, so those precede the other messages.

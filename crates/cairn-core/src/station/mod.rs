@@ -14,6 +14,7 @@ mod reachability;
 mod redundant;
 mod relay;
 mod replication;
+mod silence;
 mod state;
 mod topology;
 mod upload_request;
@@ -48,6 +49,7 @@ use self::redundant::RedundantLoads;
 use self::relay::planner::Relay;
 use self::relay::request::RelayRequester;
 use self::replication::Replication;
+use self::silence::SilenceMonitor;
 use self::state::StateExchange;
 use self::topology::Topology;
 use self::upload_request::UploadRequester;
@@ -91,6 +93,7 @@ pub struct Station {
     replication: Replication,
     backbone: Backbone,
     topology: Topology,
+    silence: SilenceMonitor,
     arrival_reporter: ArrivalReporter,
     backlog: ReplicationBacklog,
     upload_review_timer: Timer,
@@ -134,6 +137,7 @@ impl Station {
         archive.migrate_revocations(&services.context, services.headers.compute_rules_digest());
         Self {
             backbone: Backbone::default(),
+            silence: SilenceMonitor::default(),
             topology: Topology::default(),
             arrival_reporter: ArrivalReporter::default(),
             backlog: ReplicationBacklog::default(),
@@ -458,12 +462,17 @@ impl RoleHandler for Station {
     fn handle_tick(&mut self, services: &mut Services) {
         self.archive
             .update_restoration_windows(|station| compute_relay_window_bytes(services, &self.topology, station));
+        let has_silent_station = self.silence.poll_silence(services, &self.topology, self.archive.is_recovering());
+        self.archive.set_silent_station(has_silent_station);
         claims::handle_tick(&mut self.archive, services);
         self.states.handle_tick(&mut self.archive, services, &self.topology);
         self.backlog.handle_tick(&services.context, &services.ledger, services.inventory.held());
         self.review_backbone(services);
         self.arrival_reporter.handle_tick(&services.context, &mut services.links);
         self.relay.handle_tick(services);
+        if self.relay.poll_backup_revival(services, &self.topology) {
+            self.archive.revive_newest_page();
+        }
         replication::divide_air_time(services);
         self.loader.retry_failed(&mut self.candidates, services.context.now);
         let has_excess_backlog = self.relay.has_excess_backlog();

@@ -110,14 +110,30 @@ fn record_from_before_hundreds_of_restarts_voids_no_receipt() {
 fn cached_copy_enters_custody_after_two_wipes_although_the_clock_stepped_between_them() {
     let mut robot = Harness::new(SECOND_ROBOT);
     let mut stations = [STATION, SECOND_STATION].map(Harness::new);
+    let [station, other] = &mut stations;
+    run_contact(station, other);
     stations.iter_mut().for_each(|station| run_contact(station, &mut robot));
     robot.store_range(0, 0..SIZE_BYTES, StorageClass::Cache, Some(SATELLITE));
-    for (station, expected) in stations.iter_mut().zip([&[][..], &[0]]) {
+    for expected in [&[][..], &[0]] {
         robot.now += 365 * 24 * HOUR_MS;
+        let [station, other] = &mut stations;
         wipe_disk(station);
+        run_contact(station, other);
         run_contact(station, &mut robot);
         assert_eq!(robot.list_custody(), expected);
+        stations.reverse();
     }
+}
+
+#[test]
+fn cached_copy_enters_custody_after_one_wipe_while_the_other_station_is_down() {
+    let (mut robot, mut station) = (Harness::new(SECOND_ROBOT), Harness::new(STATION));
+    run_contact(&mut station, &mut Harness::new(SECOND_STATION));
+    run_contact(&mut station, &mut robot);
+    robot.store_range(0, 0..SIZE_BYTES, StorageClass::Cache, Some(SATELLITE));
+    wipe_disk(&mut station);
+    run_contact(&mut station, &mut robot);
+    assert_eq!(robot.list_custody(), [0]);
 }
 
 fn create_three_stations() -> [Harness; 3] {

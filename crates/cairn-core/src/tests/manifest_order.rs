@@ -108,8 +108,8 @@ fn page_that_arrives_after_an_announcement_is_announced_before_the_reply() {
     satellite.open_link(STATION);
     satellite.pass_record(STATION, &receipt);
     satellite.open_link(ROBOT);
-    satellite.pass_record(STATION, &sign_members_page());
     satellite.sent.clear();
+    satellite.pass_record(STATION, &sign_members_page());
     satellite.pass_message(ROBOT, Message::Request(RecordList { entries: vec![to_version(&receipt)], is_last: false }));
     assert_eq!(list_record_kinds(&satellite.sent), [RecordKind::OPERATOR, RecordKind::RECEIPT]);
 }
@@ -248,7 +248,7 @@ fn sign_lower_page(signer: NodeId) -> Record {
 }
 
 #[test]
-fn superseded_page_is_sent_once_on_every_link_ahead_of_the_announcement() {
+fn superseded_page_is_sent_once_on_every_link_ahead_of_the_requested_records() {
     let mut satellite = Harness::new(SATELLITE);
     satellite.open_link(STATION);
     satellite.pass_record(STATION, &sign_incarnations(STATION, 1, &[1], &[]));
@@ -259,7 +259,19 @@ fn superseded_page_is_sent_once_on_every_link_ahead_of_the_announcement() {
     satellite.pass_event(Event::LinkClosed { peer: ROBOT });
     assert_eq!(list_record_kinds(&satellite.sent), [RecordKind::OPERATOR]);
     satellite.open_link(ROBOT);
-    assert_eq!(list_record_kinds(&satellite.sent), [RecordKind::OPERATOR, RecordKind::INCARNATIONS]);
+    // The urgent announcement precedes the page, and the record must follow the page in the bulk lane.
+    assert_eq!(list_record_kinds(&satellite.sent), [RecordKind::INCARNATIONS, RecordKind::OPERATOR]);
+    let record = sign_incarnations(STATION, 1, &[1], &[]);
+    let bytes = Message::Request(RecordList { entries: vec![to_version(&record)], is_last: false }).into_bytes();
+    let mut actions = Vec::new();
+    satellite.node.handle_event(satellite.now, Event::Message { peer: ROBOT, bytes });
+    satellite.node.poll_actions(satellite.now, &mut actions);
+    let expected = Message::Record(record.as_bytes().clone()).into_bytes();
+    assert!(
+        actions
+            .iter()
+            .any(|it| matches!(it, crate::driver::Action::Send { bytes, is_bulk: true, .. } if *bytes == expected))
+    );
 }
 
 #[test]

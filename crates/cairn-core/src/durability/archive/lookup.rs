@@ -1,4 +1,4 @@
-//! The archive's reads of retired streams: for the messages that name them, and for restorations.
+//! The archive's reads of retired streams: for the messages that name them, for restorations, and for backup copies and revocations.
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{AliasSet, StreamId};
@@ -46,6 +46,11 @@ impl Archive {
         key.kind == RecordKind::RECEIPT && self.streams.has_retired_receipt(StreamId(key.subject), key.author, version)
     }
 
+    /// Schedules the revival of the page of streams that retired last. They retire again after an idle cycle.
+    pub fn revive_newest_page(&mut self) {
+        self.needs_newest_page |= self.streams.count_retired_items() > 0 || self.streams.is_retiring();
+    }
+
     /// Returns the next read of retired streams to start, unless one is in progress.
     pub fn poll_lookup(&mut self) -> Option<RetiredSelection> {
         if self.lookup.is_some() || self.is_lookup_failing {
@@ -55,6 +60,13 @@ impl Archive {
         if !streams.is_empty() {
             self.lookup = Some(Lookup::Streams(streams.clone()));
             return Some(RetiredSelection::Streams(streams));
+        }
+        if self.needs_newest_page && !self.streams.is_retiring() {
+            self.lookup = Some(Lookup::NewestPage);
+            return Some(RetiredSelection::Before {
+                number: u64::MAX,
+                limit: self.restoration.get_page_stream_count() as u32,
+            });
         }
         let page = self.restoration.find_due_page(self.streams.count_live_streams());
         let (station, selection) = page.filter(|_| !self.streams.is_retiring())?;
@@ -72,6 +84,11 @@ impl Archive {
                     self.add_revival(revival);
                 }
             }
+            Lookup::NewestPage => {
+                self.needs_newest_page = false;
+                rows.into_iter().for_each(|row| self.revive_row(row, view.context.now));
+                self.needs_summary_review = true;
+            }
             Lookup::Restoration { station, selection } => {
                 let Some(record) = view.ledger.get_incarnations(station) else { return };
                 for row in self.restoration.finish_page(station, &selection, rows, record) {
@@ -79,13 +96,17 @@ impl Archive {
                     if self.restoration.is_rolled_back(station) {
                         self.issuer.mark_outdated(row.stream);
                     }
-                    if !self.streams.is_live(row.stream) {
-                        let revival = self.streams.revive_stream(row, view.context.now);
-                        self.add_revival(revival);
-                    }
+                    self.revive_row(row, view.context.now);
                 }
                 self.needs_summary_review = true;
             }
+        }
+    }
+
+    fn revive_row(&mut self, row: RetiredStream, now: Timestamp) {
+        if !self.streams.is_live(row.stream) {
+            let revival = self.streams.revive_stream(row, now);
+            self.add_revival(revival);
         }
     }
 }

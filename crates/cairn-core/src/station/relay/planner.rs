@@ -222,6 +222,11 @@ impl Relay {
         self.withdraw_replicated(services);
     }
 
+    /// See [`BackupSelector::poll_revival`].
+    pub fn poll_backup_revival(&mut self, services: &Services, topology: &Topology) -> bool {
+        self.backup.poll_revival(services, topology)
+    }
+
     /// Withdraws the relayed copies that every station has now receipted. The first plan of a pass precedes the receipts
     /// that its satellite brings.
     fn withdraw_replicated(&mut self, Services { context, ledger, links, .. }: &mut Services) {

@@ -149,6 +149,7 @@ fn outages_that_follow_each_other_do_not_postpone_the_next_round_for_ever() {
 #[test]
 fn other_nodes_count_an_unnamed_outage_as_a_loss_for_as_long_as_it_lasts() {
     use crate::durability::loss_tracker::LossTracker;
+    use crate::records::table::RecordTable;
     let [mut station, mut other] = create_stations_with_retired_stream();
     let (mut tracker, mut context) =
         (LossTracker::default(), crate::context::Context::new(station.config.clone(), station.now));
@@ -156,7 +157,9 @@ fn other_nodes_count_an_unnamed_outage_as_a_loss_for_as_long_as_it_lasts() {
         run_contacts(station, &mut other);
         let body: cairn_model::claim::Incarnations = station.find_own_record(RecordKind::INCARNATIONS).unwrap();
         let record = sign_record(RecordKind::INCARNATIONS, 0, STATION, station.now as u64, &body);
-        tracker.insert_record(&record, &AliasSet::new(), station.now);
+        let mut records = RecordTable::default();
+        records.insert_record(&context, record.clone(), None);
+        tracker.insert_record(&records, &record, &AliasSet::new(), station.now);
         context.now = station.now + elapsed_cycles * CYCLE_MS;
         let (exposure, item) = (tracker.compute_exposure(&context), create_item(0));
         tracker.remove_absent(&AliasSet::new());

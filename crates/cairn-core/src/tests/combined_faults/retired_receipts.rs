@@ -22,6 +22,48 @@ fn demand_receipts(station: &mut Harness) -> Vec<RecordVersion> {
     entries.filter(|entry| entry.key().kind == RecordKind::RECEIPT).collect()
 }
 
+/// Returns a station of three that all hold observation 0, whose stream has retired.
+fn create_station_with_retired_stream() -> Harness {
+    let mut stations = create_three_stations();
+    stations.iter_mut().for_each(|station| station.store_in_custody(0));
+    let [mut station, mut second, mut third] = stations;
+    for _ in 0..2 {
+        run_contact(&mut station, &mut second);
+        run_contact(&mut station, &mut third);
+    }
+    (0..32).for_each(|_| station.advance_clock(CYCLE_MS / 8));
+    assert_eq!(station.retired.len(), 1);
+    station
+}
+
+#[test]
+fn revocation_announces_other_receipts_of_a_retired_stream_that_the_robot_has_not_asked_for() {
+    let mut station = create_station_with_retired_stream();
+    Arc::make_mut(&mut station.config.fleet).nodes[SECOND_STATION.index()].is_revoked = true;
+    station.pass_event(Event::FleetChanged { fleet: station.config.fleet.clone() });
+    station.open_link(ROBOT);
+    station.pass_record(ROBOT, &sign_record(RecordKind::DEMAND, 0, ROBOT, station.now as u64, &Demand::default()));
+    let mut authors = BTreeSet::new();
+    for message in std::mem::take(&mut station.sent) {
+        let Message::Announce(list) = message else { continue };
+        let keys = list.entries.iter().map(RecordVersion::key).filter(|key| key.kind == RecordKind::RECEIPT);
+        authors.extend(keys.map(|key| key.author));
+    }
+    assert_eq!(authors, [STATION, THIRD_STATION].into());
+}
+
+#[test]
+fn only_running_station_loads_backup_copies_of_a_retired_stream() {
+    let mut station = create_station_with_retired_stream();
+    station.answers_loads = true;
+    [9, 1].into_iter().for_each(|cycle_count| station.advance_clock(cycle_count * CYCLE_MS));
+    station.open_link(SATELLITE);
+    let inventory = Inventory { is_last: true, free_bytes: 1 << 30, ..Inventory::default() };
+    station.pass_message(SATELLITE, Message::Inventory(inventory));
+    (0..120).for_each(|_| station.advance_clock(1000));
+    assert_eq!(station.list_offered(), [(0, cairn_model::transfer::TransferClass::Spare)]);
+}
+
 #[test]
 fn receipts_that_retired_before_their_request_are_announced_again_on_the_same_link() {
     let [mut station, mut other] = [STATION, SECOND_STATION].map(Harness::new);

@@ -2,6 +2,8 @@
 
 mod captures;
 mod clocks;
+mod hidden_losses;
+mod news;
 mod upgrades;
 mod uploads;
 
@@ -11,13 +13,11 @@ use cairn_model::alias::{AliasSet, StreamId};
 use cairn_model::claim::{DiskHistory, Incarnations};
 use cairn_model::fleet::{Member, Role};
 use cairn_model::item::Item;
-use cairn_model::message::RecordList;
 use cairn_model::record_body::StoredLease;
 use cairn_model::station_losses::StoredLosses;
 use cairn_model::transfer::TransferClass::{Archive, Delivery};
 
 use super::*;
-use crate::gossip::to_version;
 use crate::persistence::EntryKey;
 use crate::tests::relay::sign_disk_replacement;
 
@@ -319,63 +319,6 @@ fn node_that_has_no_earlier_record_of_two_wiped_stations_takes_a_copy_into_custo
         robot.advance_clock(1000);
         assert_eq!(robot.list_custody().len(), usize::from(is_wiped), "{is_wiped} {has_first_record}");
     }
-}
-
-#[test]
-fn offer_that_needs_an_eviction_waits_for_announced_news_of_a_loss() {
-    for (is_news_sent, expected) in [(true, OfferStatus::NoSpace), (false, OfferStatus::Granted)] {
-        let mut robot = create_node(SECOND_ROBOT, SATELLITE);
-        cache_items(&mut robot, SATELLITE, 0..20);
-        save_items(&mut robot, SATELLITE, &Vec::from_iter(0..20));
-        robot.reopen_link(SATELLITE, 1000);
-        let wipe = sign_incarnations(STATION, 2, &[2], &[1]);
-        robot
-            .pass_message(SATELLITE, Message::Announce(RecordList { entries: vec![to_version(&wipe)], is_last: true }));
-        let entry = OfferEntry::new(create_alias(20), SIZE_BYTES, &(0..SIZE_BYTES), Delivery);
-        robot.pass_message(SATELLITE, Message::Offer(Offer { entries: vec![entry], ..Offer::default() }));
-        if is_news_sent {
-            robot.pass_record(SATELLITE, &wipe);
-        }
-        (0..6).for_each(|_| robot.advance_clock(1000));
-        let status = robot.sent.iter().find_map(|message| match message {
-            Message::Reply(reply) => reply.statuses().next(),
-            _ => None,
-        });
-        assert_eq!(status, Some(expected), "is_news_sent {is_news_sent}");
-    }
-}
-
-#[test]
-fn robot_announces_a_loss_in_the_urgent_lane_ahead_of_its_first_offer() {
-    let mut robot = create_node(ROBOT, THIRD_STATION);
-    robot.store_in_custody(0);
-    report_wipes(&mut robot, THIRD_STATION, &[STATION]);
-    let mut actions = Vec::new();
-    robot.node.handle_event(robot.now, Event::LinkOpened { peer: SATELLITE });
-    robot.node.poll_actions(robot.now, &mut actions);
-    let urgent = actions.into_iter().filter_map(|action| match action {
-        Action::Send { peer: SATELLITE, bytes, is_bulk: false } => Message::parse(bytes).unwrap(),
-        _ => None,
-    });
-    let urgent = Vec::from_iter(urgent);
-    let offer_index = urgent.iter().position(|message| matches!(message, Message::Offer(_))).unwrap();
-    let wipe = to_version(&sign_incarnations(STATION, 2, &[2], &[1]));
-    let has_wipe = |message: &Message| matches!(message, Message::Announce(list) if list.entries.contains(&wipe));
-    assert!(urgent[..offer_index].iter().any(has_wipe));
-}
-
-#[test]
-fn satellite_evicts_nothing_for_headroom_while_it_awaits_announced_news() {
-    let mut satellite = create_node(SATELLITE, THIRD_STATION);
-    cache_items(&mut satellite, THIRD_STATION, 0..19);
-    satellite.open_link(SECOND_ROBOT);
-    let entries = vec![to_version(&sign_incarnations(STATION, 2, &[2], &[1]))];
-    satellite.pass_message(SECOND_ROBOT, Message::Announce(RecordList { entries, is_last: false }));
-    satellite.store_range(19, 0..SIZE_BYTES, StorageClass::Custody, Some(SECOND_ROBOT));
-    satellite.advance_clock(1000);
-    assert_eq!(satellite.node.get_status().counters.evicted_count, 0);
-    satellite.advance_clock(4000);
-    assert!(satellite.node.get_status().counters.evicted_count > 0);
 }
 
 #[test]

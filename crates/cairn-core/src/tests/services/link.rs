@@ -17,7 +17,7 @@ const EVICTED_SEQUENCE: u32 = 99;
 
 pub fn flush_messages(link: &mut Link, now: Timestamp) -> Vec<Message> {
     let mut actions = Vec::new();
-    link.flush(now, |alias| alias != create_alias(EVICTED_SEQUENCE), &mut actions);
+    link.flush(now, |alias| alias != create_alias(EVICTED_SEQUENCE), |_| false, &mut actions);
     let parse_action =
         |action| if let Action::Send { bytes, .. } = action { Message::parse(bytes).unwrap() } else { None };
     actions.into_iter().filter_map(parse_action).collect()
