@@ -18,4 +18,6 @@ A robot that knows of a loss therefore announces those records in the urgent lan
 **Attempt.** Making every such offer wait for the peer's first announcement also worked. It delayed full nodes in fleets without any loss,
 and raised a station's control bytes in `state_and_control_traffic_do_not_grow_with_restarts` by 30%, above that test's limit. It was not kept.
 
+[A later fix](eviction-overtakes-news.md) replaced these rules and their tests.
+
 **Cost.** Such an offer waits for a round trip and up to one tick. A robot of 0.3.0 still uploads ahead of its news, and a put never waits.
