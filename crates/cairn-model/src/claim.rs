@@ -85,7 +85,7 @@ pub struct DiskHistory {
     pub readmission_number: Option<u64>,
     /// The station is recovering from a loss or knows of a recent revocation, and does not hear from another unrevoked station.
     /// That one may have lost its disk too. `None` from a release up to 0.5.0.
-    #[prost(bool, optional, tag = "24")]
+    #[prost(bool, optional, tag = "7")]
     pub has_unheard_station: Option<bool>,
 }
 
