@@ -26,3 +26,6 @@ Before its wipe that station sent 16 spare copies in place of 30. An untested gu
 `small-robots` has 0.891, 0.959 and 0.971. Both keep every promise.
 
 **Not measured.** Random scenarios with twelve stations, and each fix by itself.
+
+**Control bytes.** In `state_and_control_traffic_do_not_grow_with_restarts`, a station sends its satellite 14,269 bytes per period over 12 periods, and 22,083 over 48, which exceeds that test's ratio of 1.5. The cause is not found.
+Switching off the wait, the flag's value, the urgent records or the urgent announcements of robots or stations leaves that within 6 bytes. Without the satellite's urgent announcement it is 26,244, and with all of them off 26,238.
