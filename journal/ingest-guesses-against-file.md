@@ -23,6 +23,6 @@ A LAS file without the flag for standard time still has a date if its times exce
 
 **Cost.** Some files that 0.5.0 stored rightly now need a sidecar, such as a photo whose camera clock is days off. A `.prj` file no longer corrects a file.
 
-**Not fixed.** Under `--is-elevation true`, an unlabelled slope raster with a neutral name gives tiles. Its values, 0 to 90, are those of coastal tundra, so a test of the range would refuse most true rasters there.
+Under `--is-elevation true`, an unlabelled slope raster still gave tiles. Its values are those of coastal tundra, so [the test of the range](ingest-options-override-local-system.md) costs most unlabelled rasters there a sidecar.
 
 **Tests.** `tests/test_ingest_statements.py`, with an expected failure for that raster. Of 58 respellings of a sidecar, a `.prj` file and a world file, none was misread.

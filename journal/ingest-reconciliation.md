@@ -22,13 +22,13 @@ Replacing would meet the aim in each of these cases, but could silently destroy 
 
 - **Another option.** `--captured-at` with each day's date, over a growing directory, would redate all old files.
 - **A deleted sidecar.** A move that takes the sidecar first would bring back the flat tiles that it had withdrawn. 0.5.0 called the file a repeat, with status 0.
-- **One `--captured-at`, one path, other ground.** Two memory cards with the same file names would withdraw each other's surveys.
+- **One path, and one time that is not the files' own.** Two memory cards with the same file names would withdraw each other's surveys. [What identifies a capture](ingest-capture-identity.md).
 
 ## What the seeded test found
 
 Its oracle is a first ingest on a second robot. In 200 sequences of 14 steps, no state with status 0 differed from it. In one, the first ingest itself wrongly refused a copy with a world file of its own as one that had lost its sidecar; that is fixed.
 Three failed a further check, that a lost ledger causes no put:
-a header names one path, so an observation that had passed to a copy was withdrawn and put again. Avoiding that needs the hashes of all files before the first put, so it stays, and that check now excludes copies.
+a header names one path, so an observation that had passed to a copy was withdrawn and put again. That check was then narrowed to exclude copies, which was wrong. It is restored, and the cause was [a bug](ingest-copy-hides-correction.md).
 
 Two watches with contradicting options and a ledger each replace each other's tiles, because each now sees the other's. One gives up after five rounds.
 
@@ -49,5 +49,5 @@ Old and new ran alternately, three times each, on a busy 32-core machine. Times 
 | The same, repeated | 2.0 to 2.7 | 2.8 to 4.0 |
 | The same, after a lost ledger | 14.4 to 16.4 | 7.3 to 9.9 |
 
-`ingest_tag` takes 80 bytes of a header. The first run after the upgrade derives all tiles again. With the old ledger it keeps the sources, unless their position or time changes.
+`ingest_tag` takes 80 bytes of a header, and with the hashes of times and options about 10 more, plus 6 for each option that fills a gap. The first run after the upgrade derives all tiles again. With the old ledger it keeps the sources, unless their position or time changes.
 After an upgrade of eight files, three of them real, the current observations equalled those of a first ingest, with the old ledger and without it.

@@ -65,9 +65,10 @@ def test_each_visible_file_is_stored_or_named(fleet, files, tmp_path):
     (files / "run").symlink_to(tmp_path / "run")
     write_sidecar(write_photo(files / "site.jpg", seed=2).with_suffix(""), importance=0.5)
     write_sidecar(files / "hole", **HAZARD)
-    skipped_names = ["hole.part", "n" * 249 + ".txt", "notes.txt", "site.dbf"]
+    skipped_names = ["camera.json", "camera.yaml", "hole.part", "n" * 249 + ".txt", "notes.txt", "site.dbf"]
     for name in [*skipped_names, "hole.png"]:
         (files / name).write_text(name)
+    (files / "camera.json").write_text('{"fx": 800}')
     with fleet.start_node("rover") as client:
         output = fleet.run_ingest()
         assert list_names(client) == ["hole.png", "linked.jpg", "site.jpg"]
@@ -190,7 +191,7 @@ def test_one_option_time_does_not_make_a_capture_of_other_ground_a_correction(fl
     with fleet.start_node("rover") as client:
         fleet.run_ingest(*TIME_OPTION)
         write_photo(path, lat=68.6, gps_tags={}, seed=2)
-        assert "it is at 68.6, -149.98, but its path is stored at 68.5" in fleet.run_ingest(*TIME_OPTION, status=1)
+        assert "its path is stored at 68.5, -149.98 with other content" in fleet.run_ingest(*TIME_OPTION, status=1)
         fleet.run_ingest("--captured-at", "2024-07-01T13:00:00Z")
         assert [header.lat for header in list_current_headers(client)] == [68.5, 68.6]
 

@@ -284,7 +284,7 @@ def test_only_a_sidecar_makes_an_index_or_a_mask_elevation(tmp_path, values, slo
 
 @pytest.mark.parametrize("name", ["Slope.tif", "valley_dem_hillshade.tif"])
 def test_only_a_sidecar_makes_a_file_with_the_name_of_another_quantity_elevation(tmp_path, name):
-    path = write_band(tmp_path / name, np.linspace(0, 30, 400, dtype=np.float32).reshape(20, 20))
+    path = write_band(tmp_path / name, np.linspace(200, 230, 400, dtype=np.float32).reshape(20, 20))
     with pytest.raises(IngestError, match=r"its name.*is_elevation"):
         read_file(path, is_elevation=True, **TIME)
     assert read_file(shutil.copyfile(path, tmp_path / "north_slope_dem.tif"), is_elevation=True, **TIME).tiles

@@ -20,15 +20,18 @@ import rasterio
 from affine import Affine
 from cairn_client import Client
 from cairn_client.entry_points import run_ingest
+from PIL.ExifTags import Base
 
 from ingest_fleet import Fleet, list_headers
-from ingest_support import ADJUSTED_GPS_TIME_S, CAPTURED_AT, create_points, write_cloud, write_photo
+from ingest_support import ADJUSTED_GPS_TIME_S, CAPTURED_AT, create_points, write_cloud, write_photo, write_sidecar
 from support import TIMEOUT_S
 from terrain_support import ORIGIN, UTM_6N, create_heights, write_raster
 
 pytestmark = pytest.mark.filterwarnings("ignore::rasterio.errors.NotGeoreferencedWarning")
 
-FIRST_SEED, END_SEED = map(int, os.environ.get("INGEST_SEEDS", "0-3").split("-"))
+SEEDS = range(*map(int, os.environ.get("INGEST_SEEDS", "0-3").split("-")))
+# In these, an observation passed to a copy, and a lost ledger then caused puts.
+REGRESSION_SEEDS = [] if "INGEST_SEEDS" in os.environ else [285, 293, 312]
 STEP_COUNT = 14
 NAMES = ["dem.tif", "grid.tif", "scan.laz", "view.jpg"]
 CORRECTIONS = {
@@ -218,12 +221,12 @@ class Sequence:
         self.robot.restart_node(is_disk_replaced=True)
 
     def resolve_conflicts(self):
-        """Do as the messages say: give all copies one sidecar and one world file."""
+        """Do as the messages say: give all copies one content, one sidecar and one world file."""
         for path in self.versions:
             if not Path(f"{path}.json").exists():
                 Path(f"{path}.json").write_text("{}")
             for other in self.versions:
-                if other != path and other.read_bytes() == path.read_bytes():
+                if other != path and self.versions[other] is self.versions[path]:
                     copy_file(path, other.parent)
 
     def check_ingest(self):
@@ -240,10 +243,13 @@ class Sequence:
         assert self.robot.count_current_observations() == self.reference.count_current_observations()
         return True
 
-    def run_steps(self):
+    def list_steps(self):
         edits = [self.edit_sidecar] * 4 + [self.replace_content] * 2 + [self.kill_ingest] * 2
         steps = [*edits, self.edit_world_file, self.delete_sidecar, self.add_copy, self.reuse_name, *self.loss_steps]
-        steps += [self.ingest_path, self.rebuild_index]
+        return [*steps, self.ingest_path, self.rebuild_index]
+
+    def run_steps(self):
+        steps = self.list_steps()
         assert self.check_ingest()
         for _ in range(STEP_COUNT):
             step, path = self.random.choice(steps), self.random.choice(list(self.versions))
@@ -258,15 +264,95 @@ class Sequence:
         if not self.robot.saved_headers:
             headers = list_headers(self.robot.client)
             self.robot.delete_ledger()
-            # A header names one path, so an observation that has passed to a copy is replaced by an equal one.
-            has_copies = len(self.versions) > len({path.name for path in self.versions})
             assert self.check_ingest()
-            assert has_copies or list_headers(self.robot.client) == headers
+            assert list_headers(self.robot.client) == headers
 
 
-@pytest.mark.parametrize("seed", range(FIRST_SEED, END_SEED))
-def test_current_observations_equal_those_of_a_first_ingest(tmp_path, seed, monkeypatch):
+class AmbiguousSequence(Sequence):
+    """Also has changes that look like corrections, and are none."""
+
+    def list_steps(self):
+        steps = [self.change_options, self.rewrite_undated_photo, self.reuse_copied_name, self.add_copy]
+        if self.move_file in self.loss_steps:
+            steps += [self.delete_copy, self.rename_and_reuse_name]
+        return [*super().list_steps(), *steps * 2, self.move_without_world_file]
+
+    def synchronize_copies(self):
+        self.check_ingest()
+        self.resolve_conflicts()
+        assert self.check_ingest()
+
+    def check_nothing_superseded(self, *options):
+        old_ids = {header.id for header in list_headers(self.robot.client)}
+        self.robot.run_ingest([self.files], [*self.options, *options])
+        assert [it.supersedes for it in list_headers(self.robot.client) if it.id not in old_ids and it.supersedes] == []
+
+    def list_copies(self, path):
+        return [other for other, it in self.versions.items() if other != path and it is self.versions[path]]
+
+    def change_options(self, path):
+        """The options are meant for other files. A GIS has written statistics, or the ledger is lost."""
+        self.synchronize_copies()
+        (statistics_path := Path(f"{path}.aux.xml")).write_text("<PAMDataset/>")
+        if self.delete_ledger in self.loss_steps and self.random.random() < 0.5:
+            self.robot.delete_ledger()
+        self.check_nothing_superseded(*self.random.choice([["--height-unit", "cm"], ["--radius-m", "40"]]))
+        statistics_path.unlink()
+
+    def rewrite_undated_photo(self, _path):
+        """The next capture has the last one's GPS time, or its sidecar is late."""
+        path, has_gps_time = self.files / f"latest-{self.draw_number()}.jpg", self.random.random() < 0.5
+        for minute in (10, 30):
+            self.synchronize_copies()
+            if path.exists():
+                copy_file(path, self.earlier / str(self.draw_number()))
+            if has_gps_time:
+                write_photo(
+                    path, exif_tags={Base.DateTimeOriginal: f"2024:07:01 12:{minute}:00"}, seed=self.draw_number()
+                )
+            else:
+                write_photo(path, gps_tags={}, seed=self.draw_number())
+                self.check_nothing_superseded()
+                write_sidecar(path, captured_at=f"2024-07-01T12:{minute}:00Z")
+            self.check_nothing_superseded()
+
+    def move_without_world_file(self, _path):
+        for path in [it for it in self.versions if it.stem == "grid"][:1]:
+            self.synchronize_copies()
+            world_path = path.with_suffix(".tfw").rename(self.files / ".left-behind")
+            self.check_nothing_superseded("--lat", "68.6", "--lon", "-150")
+            world_path.rename(path.with_suffix(".tfw"))
+
+    def reuse_copied_name(self, path):
+        if self.list_copies(path):
+            self.synchronize_copies()
+            self.write_capture(path)
+
+    def rename_and_reuse_name(self, path):
+        self.synchronize_copies()
+        capture = self.versions[path]
+        self.move_file(path)
+        self.write_capture(path)
+        assert self.check_ingest()
+        self.replace_content(next(other for other, it in self.versions.items() if it is capture))
+
+    def delete_copy(self, path):
+        """The original is corrected while the copy still exists."""
+        for copy_path in self.list_copies(path)[:1]:
+            self.synchronize_copies()
+            self.replace_content(path)
+            self.ingest_path(path)
+            for it in [copy_path, *list_auxiliary_paths(copy_path)]:
+                it.unlink(missing_ok=True)
+            del self.versions[copy_path]
+
+
+@pytest.mark.parametrize(
+    ("sequence_class", "seed"),
+    [*((Sequence, seed) for seed in [*SEEDS, *REGRESSION_SEEDS]), *((AmbiguousSequence, seed) for seed in SEEDS)],
+)
+def test_current_observations_equal_those_of_a_first_ingest(tmp_path, sequence_class, seed, monkeypatch):
     monkeypatch.setenv("OPENBLAS_NUM_THREADS", "1")
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parent), prepend=os.pathsep)
     with contextlib.ExitStack() as stack:
-        Sequence(seed, tmp_path, stack).run_steps()
+        sequence_class(seed, tmp_path, stack).run_steps()

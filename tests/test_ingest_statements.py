@@ -1,5 +1,6 @@
 """Only a sidecar overrides a file, options only fill gaps, and any other contradiction is refused with both values."""
 
+import contextlib
 import io
 import struct
 from datetime import timedelta
@@ -8,6 +9,7 @@ import laspy
 import numpy as np
 import pytest
 import rasterio
+from affine import Affine
 from cairn_client.ingest.errors import IngestError
 from mcap.writer import Writer
 from PIL.ExifTags import GPS, Base
@@ -47,7 +49,14 @@ def test_a_horizontal_system_does_not_discard_the_unit_of_heights(tmp_path, sour
 
 @pytest.mark.parametrize(
     ("description", "unit", "units_per_m"),
-    [("DEM", "cm", 100), ("", "Millimeters", 1000), ("elevation (ft)", "", 1 / 0.3048), ("dtm_dm", "", 10)],
+    [
+        ("DEM", "cm", 100),
+        ("", "Millimeters", 1000),
+        ("elevation (ft)", "", 1 / 0.3048),
+        ("dtm_dm", "", 10),
+        ("DEM", "cm a.s.l.", 100),
+        ("Elevation (feet NAVD88)", "", 1 / 0.3048),
+    ],
 )
 def test_a_raster_has_its_stated_unit(tmp_path, description, unit, units_per_m):
     path = write_band(tmp_path / "a.tif", (HEIGHTS_M - 29) * units_per_m, description, unit)
@@ -79,10 +88,18 @@ def test_an_option_does_not_override_a_description_of_elevation(tmp_path):
     assert measure_slope_deg(write_raster(tmp_path / "a.tif", HEIGHTS_M), is_elevation=False) == SLOPE_DEG
 
 
-@pytest.mark.xfail(strict=True, reason="unlabelled slopes in degrees cannot be told from the heights of low ground")
-def test_an_unlabelled_slope_raster_under_the_option_gives_no_tiles(tmp_path):
-    slopes_deg = create_heights(20, 20) - 300 + SLOPE_DEG
-    assert read_file(write_band(tmp_path / "a.tif", slopes_deg), is_elevation=True, **TIME).tiles is None
+@pytest.mark.parametrize("values", [HEIGHTS_M, np.linspace(-1, 150, 400).reshape(20, 20)], ids=["degrees", "percent"])
+def test_unlabelled_values_that_could_be_slopes_need_a_sidecar(tmp_path, values):
+    with pytest.raises(IngestError, match=r"could be slopes.*a\.tif\.json"):
+        read_file(path := write_band(tmp_path / "a.tif", values), is_elevation=True, **TIME)
+    assert read_file(write_sidecar(path, is_elevation=True), **TIME).tiles is not None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unlabelled aspects cannot be told from heights")
+def test_an_unlabelled_aspect_raster_under_the_option_gives_no_tiles(tmp_path):
+    path = write_band(tmp_path / "a.tif", create_heights(20, 20) - 120)
+    with contextlib.suppress(IngestError):
+        assert read_file(path, is_elevation=True, **TIME).tiles is None
 
 
 @pytest.mark.parametrize(
@@ -134,8 +151,36 @@ def test_auxiliary_files_must_agree_with_the_grid_and_the_unit(tmp_path):
 )
 def test_the_option_does_not_replace_a_stated_system(tmp_path, text, cause):
     records = [laspy.VLR("LASF_Projection", 2112, "", text.encode() + b"\0")]
-    with pytest.raises(IngestError, match=cause):
-        read_file(write_cloud(tmp_path / "a.las", create_points(10, 10, 100), None, records), crs=UTM_6N)
+    path = write_cloud(tmp_path / "a.las", create_points(10, 10, 100), None, records)
+    for position in ({}, {"lat": 68, "lon": -150}):
+        with pytest.raises(IngestError, match=cause):
+            read_file(path, crs=UTM_6N, **position)
+
+
+def test_an_unnamed_local_system_with_a_vertical_one_states_only_the_unit(tmp_path):
+    text = f'COMPD_CS["unknown",LOCAL_CS["unnamed",UNIT["metre",1]],{CRS(6360).to_wkt("WKT1_GDAL")}]'
+    records = [laspy.VLR("LASF_Projection", 2112, "", text.encode() + b"\0")]
+    path = write_cloud(tmp_path / "a.las", create_points(20, 20, 3000, SLOPE_DEG) / (1, 1, 0.3048), None, records)
+    assert measure_slope_deg(path, crs=UTM_6N, lat=68, lon=-150) == SLOPE_DEG
+
+
+def test_a_world_file_may_round_the_size_of_cells(tmp_path):
+    path, grid = tmp_path / "a.tif", Affine(3.6037e-7, 0, -149.95, 0, -1.3454e-7, 68.02)
+    with rasterio.open(path, "w", "GTiff", 8, 8000, 1, "EPSG:4326", grid, "uint8") as dataset:
+        dataset.write(np.ones((8000, 8), "uint8"), 1)
+    ground, origin = read_file(path, **TIME).whole.locate(), "{:.10f}\n{:.10f}\n".format(*grid @ (0.5, 0.5))
+    path.with_suffix(".tfw").write_text(f"0.0000003604\n0\n0\n-0.0000001345\n{origin}")
+    assert read_file(path, **TIME).whole.locate() == ground
+    path.with_suffix(".tfw").write_text(f"0.0000003604\n0\n0\n-0.0000001346\n{origin}")
+    with pytest.raises(IngestError, match=r"a\.tfw states.*delete the auxiliary file"):
+        read_file(path, **TIME)
+
+
+@pytest.mark.parametrize("datum", ["World Geodetic System 1984", "ITRF2014", "NAD83(2011)"])
+def test_datums_within_metres_of_wgs_84_are_accepted(tmp_path, datum):
+    assert (
+        read_file(write_photo(tmp_path / "a.jpg", gps_tags={GPS.GPSMapDatum: datum}), **TIME).whole.locate().lat == 68.5
+    )
 
 
 def test_a_position_in_a_sidecar_must_agree_with_the_system(tmp_path):
@@ -160,6 +205,11 @@ def test_times_of_a_photo_must_agree(tmp_path):
     assert read_file(write_sidecar(path, **TIME)).whole.captured_at == CAPTURED_AT
     gps_tags = {GPS.GPSDateStamp: "2024:07:01", GPS.GPSTimeStamp: (IFDRational(0, 0),) * 3}
     path = write_photo(tmp_path / "b.jpg", gps_tags=gps_tags, exif_tags=CAMERA_TIME)
+    assert read_file(path).whole.captured_at == CAPTURED_AT
+
+
+def test_a_time_may_end_with_utc(tmp_path):
+    path = write_photo(tmp_path / "a.jpg", gps_tags={}, exif_tags={Base.DateTimeOriginal: "2024:07:01 12:00:00 UTC"})
     assert read_file(path).whole.captured_at == CAPTURED_AT
 
 

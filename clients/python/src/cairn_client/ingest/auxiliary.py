@@ -2,8 +2,10 @@
 
 import errno
 import stat
+import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from functools import lru_cache
 from pathlib import Path
 
 CLOUD_SUFFIXES, RASTER_SUFFIXES = (".las", ".laz"), (".tif", ".tiff")
@@ -22,6 +24,11 @@ class AuxiliaryPaths:
     def list_paths(self) -> list[Path]:
         return [it for it in (self.sidecar, self.prj, *self.world_files, *self.gdal_files) if it]
 
+    def list_types(self) -> list[str]:
+        """Leave out the sidecar."""
+        paths = {".prj file": self.prj, "world file": self.world_files, "GDAL file such as .aux.xml": self.gdal_files}
+        return [name for name, it in paths.items() if it]
+
 
 def is_regular_file(path: Path) -> bool:
     """Raises `OSError` if that is unknown: an unreadable sidecar must not count as absent."""
@@ -31,6 +38,23 @@ def is_regular_file(path: Path) -> bool:
         if error.errno == errno.ENAMETOOLONG or (error.errno == errno.ENOENT and not path.is_symlink()):
             return False
         raise
+
+
+@lru_cache(maxsize=8)
+def index_names(directory: Path, _cache_key: object) -> dict[str, str]:
+    """Return the names in `directory` by their lower-case form."""
+    try:
+        return {name.lower(): name for name in sorted(path.name for path in directory.iterdir())}
+    except PermissionError:
+        return {}
+
+
+def find_any_case(path: Path) -> tuple[Path, ...]:
+    """A directory's timestamps are coarse, so its index also expires after a second."""
+    status = path.parent.stat()
+    names = index_names(path.parent, (status.st_ino, status.st_ctime_ns, int(time.monotonic())))
+    name = names.get(path.name.lower())
+    return (path.with_name(name),) if name and is_regular_file(path.with_name(name)) else ()
 
 
 def find_auxiliary_paths(path: Path, has_name: Callable[[str], bool] = lambda _: True) -> AuxiliaryPaths:
@@ -48,6 +72,16 @@ def find_auxiliary_paths(path: Path, has_name: Callable[[str], bool] = lambda _:
         paths = map(base.with_name, names)
         return tuple(filter(is_regular_file, paths))
 
+    def find_gdal_paths(base: Path, stems: Iterable[str], suffixes: Iterable[str]) -> tuple[Path, ...]:
+        """GDAL ignores the case of the stem too."""
+        return tuple(
+            it
+            for suffix in suffixes
+            for stem in stems
+            if base is not path or has_name((stem + suffix).lower())
+            for it in find_paths(base, [stem], [suffix]) or find_any_case(base.with_name(stem + suffix))
+        )
+
     stems, suffix = [path.name, path.stem, path.stem.removesuffix(".copc")], path.suffix.lower()
     sidecars = find_paths(path, stems, [".json"])
     prj_files = find_paths(path, stems, [".prj"]) if suffix in (*CLOUD_SUFFIXES, *RASTER_SUFFIXES) else ()
@@ -58,6 +92,6 @@ def find_auxiliary_paths(path: Path, has_name: Callable[[str], bool] = lambda _:
     if suffix in RASTER_SUFFIXES:
         # GDAL is given the target of a link.
         target = path.resolve() if path.is_symlink() else path
-        world_files = find_paths(target, [target.stem], WORLD_FILE_SUFFIXES)
-        gdal_files = find_paths(target, [target.name, target.stem], GDAL_SUFFIXES)
+        world_files = find_gdal_paths(target, [target.stem], WORLD_FILE_SUFFIXES)
+        gdal_files = find_gdal_paths(target, [target.name, target.stem], GDAL_SUFFIXES)
     return AuxiliaryPaths(next(iter(sidecars), None), next(iter(prj_files), None), world_files, gdal_files)

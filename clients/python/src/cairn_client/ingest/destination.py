@@ -12,6 +12,7 @@ from .errors import IngestError, PostponedError
 from .ground import Ground
 from .kinds import DEFAULT_KINDS, PROPERTIES_KIND, describe_missing_kind
 from .ledger import Ledger
+from .supervisor import Supervisor
 
 
 class NodeFullError(PostponedError):
@@ -38,6 +39,7 @@ class Destination:
     client: Client
     node_name: str
     ledger: Ledger
+    supervisor: Supervisor
     max_payload_bytes: int
     """Falls when the node refuses a payload."""
     warn: Callable[[str], None]

@@ -11,6 +11,7 @@ from .auxiliary import GDAL_SUFFIXES, WORLD_FILE_SUFFIXES, AuxiliaryPaths, find_
 from .errors import IngestError
 from .files import Version, read_version
 from .formats import READERS
+from .sidecar import is_unrelated_json
 from .supervisor import Supervisor
 
 LISTING_TIMEOUT_S = 20
@@ -82,12 +83,19 @@ class Listing:
         selected = {path: found for path, found in auxiliaries.items() if path.suffix.lower() in READERS}
         # `scan.json` describes `scan.tif`, and so no `scan.dbf` beside it.
         claimed_paths = {it for found in selected.values() for it in found.list_paths()}
+
+        def select_by_stem(path: Path, sidecar_path: Path) -> None:
+            if not is_unrelated_json(sidecar_path):
+                selected[path] = auxiliaries[path]
+
         for path, found in auxiliaries.items():
             if found.sidecar is None or path in selected:
                 continue
             is_derived = path.stem in entries or path.name.lower().endswith(DERIVED_SUFFIXES)
-            if found.sidecar.stem == path.name or not (is_derived or found.sidecar in claimed_paths):
+            if found.sidecar.stem == path.name:
                 selected[path] = found
+            elif not (is_derived or found.sidecar in claimed_paths):
+                self._run_task(path, partial(select_by_stem, path, found.sidecar))
         self._add_files(selected)
         used_paths = (it for found in selected.values() for it in (found.sidecar, found.prj, *found.world_files))
         used_names = {it.name.lower() for it in used_paths if it}

@@ -10,10 +10,23 @@ from .kinds import DEFAULT_KINDS
 from .times import UNIX_EPOCH
 
 TAG_PROPERTY = "ingest_tag"
-TAG_PATTERN = re.compile(r"(?P<content>\w+)\.(?P<path>\w+)\.(?P<time_ms>-?\d{1,15})\.(?P<recipe>\w+)", re.ASCII)
+TAG_PATTERN = re.compile(
+    r"(?P<content>\w+)\.(?P<path>\w+)\.(?P<time_ms>-?\d{1,15})\.(?P<recipe>\w+)\.(?P<times>\w*)\.(?P<inputs>\w*)",
+    re.ASCII,
+)
 WHOLE_KEY = ""
 # Precedes the hash of the settings, in the place of the recipe of an entry from a ledger of 0.5.0.
 LEGACY_PREFIX = "0.5.0:"
+
+
+class Capture(NamedTuple):
+    """What tells a file's capture from others that have had its path."""
+
+    time_ms: int
+    times_tag: str
+    """A hash of all times that the file states. Empty if none is that of a set clock."""
+    is_own_time: bool
+    """`time_ms` is from neither the sidecar nor --captured-at, which can outlast the content."""
 
 
 class Entry(NamedTuple):
@@ -34,13 +47,17 @@ class Entry(NamedTuple):
     supersedes: str = ""
     payload_tag: str = ""
     radius_m: float = 0
+    times_tag: str = ""
+    """As in `Capture`."""
+    input_tags: str = ""
+    """The options and auxiliary files with which it was put."""
     is_confirmed: bool = True
     """The node holds it, or has evicted it once it was saved."""
     is_superseded: bool = False
     """Ingest has put a correction of it, which the node may have lost since."""
 
     def build_tag_properties(self) -> dict[str, Any]:
-        tag = f"{self.content_tag}.{self.path_tag}.{self.file_time_ms}.{self.recipe}"
+        tag = f"{self.content_tag}.{self.path_tag}.{self.file_time_ms}.{self.recipe}.{self.times_tag}.{self.input_tags}"
         return {TAG_PROPERTY: tag} if self.path_tag else {}
 
 
@@ -68,5 +85,10 @@ def parse_entry(header: Header) -> Entry | None:
     if match is None:
         return entry
     return entry._replace(
-        content_tag=match["content"], path_tag=match["path"], file_time_ms=int(match["time_ms"]), recipe=match["recipe"]
+        content_tag=match["content"],
+        path_tag=match["path"],
+        file_time_ms=int(match["time_ms"]),
+        recipe=match["recipe"],
+        times_tag=match["times"],
+        input_tags=match["inputs"],
     )

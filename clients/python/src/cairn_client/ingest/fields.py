@@ -80,6 +80,8 @@ class Fields(BaseModel):
     media_type: str | None = Field(None, pattern=r"^[!-~]+/[ -~]*[!-~]$")
     importance: float | None = Field(None, gt=0, le=1)
     properties: dict[str, Any] | None = None
+    replaces: dict[str, bool] | None = None
+    """Whether the file corrects each of these contents, by their tags. A refusal names them."""
 
     @model_validator(mode="after")
     def check_position(self) -> "Fields":

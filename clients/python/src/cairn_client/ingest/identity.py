@@ -1,6 +1,7 @@
 """The hashes by which files and their observations are recognized."""
 
 import json
+import os
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -32,6 +33,28 @@ def compute_file_hash(path: Path) -> str:
     return hasher.hexdigest()
 
 
+def measure_written_size(path: Path) -> tuple[int, int]:
+    """Return the file's size without its trailing zeros, and with them."""
+    with path.open("rb") as file:
+        size = end = file.seek(0, os.SEEK_END)
+        while end:
+            start = file.seek(max(end - HASH_CHUNK_BYTES, 0))
+            if data := file.read(end - start).rstrip(b"\0"):
+                return start + len(data), size
+            end = start
+    return 0, size
+
+
+def compute_prefix_tag(path: Path, written_size: int, size: int) -> str:
+    """Return the content tag of a preallocated copy of `size` bytes that was interrupted after `written_size`."""
+    hasher = blake3()
+    with path.open("rb") as file:
+        for offset in range(0, size, HASH_CHUNK_BYTES):
+            data = file.read(min(max(written_size - offset, 0), HASH_CHUNK_BYTES))
+            hasher.update(data.ljust(min(size - offset, HASH_CHUNK_BYTES), b"\0"))
+    return hasher.hexdigest()[:TAG_DIGIT_COUNT]
+
+
 def resolve_directory(path: Path) -> Path:
     """A link to a file keeps its own name, because its sidecar is found by that."""
     return path.parent.resolve() / path.name
@@ -51,6 +74,7 @@ class FileIdentity:
     has_sidecar: bool
     auxiliary_hashes: list[str]
     """Of the auxiliary files other than the sidecar."""
+    auxiliary_types: list[str]
     options: Fields
 
     @classmethod
@@ -58,7 +82,8 @@ class FileIdentity:
         paths = find_auxiliary_paths(path)
         hashes = [compute_file_hash(it) for it in paths.list_paths() if it != paths.sidecar]
         content_tag, has_sidecar = content_hash[:TAG_DIGIT_COUNT], paths.sidecar is not None
-        return cls(resolve_directory(path), content_tag, read_sidecar(path), has_sidecar, hashes, options)
+        sidecar = read_sidecar(path)
+        return cls(resolve_directory(path), content_tag, sidecar, has_sidecar, hashes, paths.list_types(), options)
 
     @property
     def path_tag(self) -> str:

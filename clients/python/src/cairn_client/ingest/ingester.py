@@ -85,7 +85,12 @@ class Ingester:
         self._client, self._ledger = client, Ledger(options.state_directory, status.node, client)
         self._options, self._supervisor, self._revision = options, supervisor, self._ledger.read_revision()
         self._destination = Destination(
-            client, status.node, self._ledger, options.max_payload_bytes, lambda it: print_message(f"warning: {it}")
+            client,
+            status.node,
+            self._ledger,
+            supervisor,
+            options.max_payload_bytes,
+            lambda it: print_message(f"warning: {it}"),
         )
         self._shown_at_s = self.progressed_at_s = time.monotonic()
         self.states: dict[Path, FileState] = {}

@@ -19,7 +19,7 @@ from blake3 import blake3
 from ..client import Client
 from ..errors import ApiError, NotFoundError
 from ..models import Header, Page
-from .entries import LEGACY_PREFIX, Entry, parse_entry
+from .entries import LEGACY_PREFIX, Capture, Entry, parse_entry
 from .files import CARD_FILE_SYSTEMS, Version, read_file_system_type
 from .identity import TAG_DIGIT_COUNT, FileIdentity, compute_file_hash, compute_tag
 from .kinds import DEFAULT_KINDS, PROPERTIES_KIND
@@ -30,7 +30,8 @@ CREATE TABLE IF NOT EXISTS hashes (path BLOB PRIMARY KEY, version TEXT, content_
 CREATE TABLE IF NOT EXISTS listing (cursor TEXT, legacy_cursor TEXT, loss_count INTEGER, correction_count INTEGER);
 CREATE TABLE IF NOT EXISTS entries (
     id TEXT PRIMARY KEY, kind TEXT, key TEXT, lat REAL, lon REAL, file_name TEXT, content_tag TEXT, path_tag TEXT,
-    file_time_ms INTEGER, recipe TEXT, supersedes TEXT, payload_tag TEXT, radius_m REAL, is_confirmed INTEGER);
+    file_time_ms INTEGER, recipe TEXT, supersedes TEXT, payload_tag TEXT, radius_m REAL, times_tag TEXT,
+    input_tags TEXT, is_confirmed INTEGER);
 CREATE INDEX IF NOT EXISTS entries_by_content ON entries (content_tag, file_time_ms, file_name);
 CREATE INDEX IF NOT EXISTS legacy_entries_by_payload ON entries (payload_tag) WHERE content_tag = '';
 CREATE TABLE IF NOT EXISTS corrections (
@@ -52,10 +53,18 @@ class Result(NamedTuple):
     """The observations that a content has under some settings. It only saves reading the file again."""
 
     ids: list[str]
-    file_time_ms: int
+    capture: Capture
     gaps: dict[str, Any]
     has_sidecar_members: bool
     derivation_version: int
+    auxiliary_types: list[str]
+    sizes: tuple[int, int]
+    """Of the content, without its trailing zeros and with them."""
+
+
+def parse_result(text: str) -> Result:
+    ids, capture, *others = json.loads(text)
+    return Result(ids, Capture(*capture), *others)
 
 
 class Revision(NamedTuple):
@@ -249,14 +258,14 @@ class Ledger:
         with self._database:
             self._execute("DELETE FROM owners WHERE (id, path_tag) = (?, ?)", (observation_id, file.path_tag))
 
-    def read_results(self, content_tag: str) -> dict[str, Result]:
-        """Return, by the hash of their settings, the results of which no observation is superseded."""
+    def read_results(self, content_tag: str, has_superseded: bool = False) -> dict[str, Result]:
+        """Return them by the hash of their settings; those with a superseded observation only if `has_superseded`."""
         rows = self._execute("SELECT settings_hash, result FROM results WHERE content_tag = ?", (content_tag,))
-        results = {settings_hash: Result(*json.loads(text)) for settings_hash, text in rows}
+        results = {settings_hash: parse_result(text) for settings_hash, text in rows}
         return {
             settings_hash: result
             for settings_hash, result in results.items()
-            if not any(entry.is_superseded for entry in self.read_entries(result.ids))
+            if has_superseded or not any(entry.is_superseded for entry in self.read_entries(result.ids))
         }
 
     def is_complete(self, result: Result) -> bool:

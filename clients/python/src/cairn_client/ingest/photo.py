@@ -19,7 +19,9 @@ DEFAULT_RADIUS_M = 10.0
 TAG_ERRORS = (ArithmeticError, AttributeError, LookupError, TypeError, ValueError)
 # Some cameras fill the rationals of an unknown value with this.
 UNKNOWN_NUMERATOR = 0xFFFFFFFF
-WGS84_DATUM_PATTERN = r"|unknown|.*wgs.?(19)?84.*|nad.?83|etrs.?89|epsg.?4326"
+WGS84_DATUM_PATTERN = (
+    r"|unknown|.*(wgs|world geodetic system).?(19)?84.*|nad.?83( ?\(\w+\))?|etrs.?89|itrf.?\d*|epsg.?4326"
+)
 
 Tags = Mapping[int, Any]
 

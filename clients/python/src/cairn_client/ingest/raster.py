@@ -32,6 +32,8 @@ from .times import UTC, is_blank_time, parse_tiff_time
 # Bounds the memory for one window, and so the size of a part.
 MAX_WINDOW_BYTES = 64 << 20
 MIN_SIDE_CELL_COUNT = 16
+# A world file's number with fewer decimals is taken to be exact.
+MIN_DECIMAL_COUNT = 6
 # A wider raster would be thousands of observations.
 MAX_WIDTH_M = 500_000
 # These tags describe the layout or the cells of the whole file, and so no window.
@@ -60,10 +62,20 @@ def build_grid_statements(source: str, transform: Affine) -> list[Statement[Affi
     return [Statement(source, f"the grid {transform[:6]}", None if transform.is_degenerate else transform)]
 
 
-def read_world_file(path: Path) -> list[Statement[Affine]]:
+def undo_rounding(text: str, exact_value: float) -> str:
+    """Return `exact_value` if `text` is that, rounded to `MIN_DECIMAL_COUNT` decimals or more."""
+    decimal_count = max(len(text.partition(".")[2]), MIN_DECIMAL_COUNT)
+    return str(exact_value) if abs(float(text) - exact_value) <= 0.51 * 10**-decimal_count else text
+
+
+def read_world_file(path: Path, own_transform: Affine) -> list[Statement[Affine]]:
+    """The rounding error of a cell's size in degrees can add up to several cells across the raster."""
     text = read_small_file(path).decode("utf-8-sig", "replace")
+    numbers = text.replace(",", ".").split()[:6]
     try:
-        return build_grid_statements(path.name, loadsw(" ".join(text.replace(",", ".").split()[:6])))
+        if not own_transform.is_identity:
+            numbers[:4] = map(undo_rounding, numbers[:4], (getattr(own_transform, name) for name in "adbe"))
+        return build_grid_statements(path.name, loadsw(" ".join(numbers)))
     except ValueError:
         return [Statement(path.name, repr(text), None)]
 
@@ -172,7 +184,8 @@ def read_raster(hints: Hints) -> Content:
     is_elevation = has_elevation(dataset, hints)
     kind = ELEVATION_KIND if is_elevation else ORTHOPHOTO_KIND
     grids = build_grid_statements("it", payload_transform)
-    grids += [it for path in find_auxiliary_paths(hints.path).world_files for it in read_world_file(path)]
+    for path in find_auxiliary_paths(hints.path).world_files:
+        grids += read_world_file(path, payload_transform)
     grids += build_grid_statements("an auxiliary file", dataset.transform)
     if (transform := hints.choose_transform(grids, (dataset.width, dataset.height))) is None:
         ground = hints.choose_ground([], "its cells have no positions")

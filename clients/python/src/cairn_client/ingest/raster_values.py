@@ -22,6 +22,8 @@ ELEVATION_PATTERN = rf"((ground|terrain|surface)[ _])?({ELEVATION_WORD_PATTERN})
 NEUTRAL_PATTERN = r"|(band|layer|lyr|b)[ _.]*\d*|gr[ae]y|data|values?|z|heights?|min|max|mean|idw"
 DESCRIBED_UNIT_PATTERN = r"(?P<name>.*?)(?:[ _]*[(\[](?P<enclosed>[^()\[\]]+)[)\]]|[ _,]+(?:in )?(?P<last>[a-z-]+))"
 SAMPLE_ROW_COUNT = 64
+# -1 marks unknown slopes in some programs. Slopes in percent exceed 100 on a minority of the ground.
+MIN_SLOPE, MAX_MEDIAN_SLOPE = -1, 100
 ELEVATION_TYPES = ("int16", "uint16", "int32", "uint32", "float32", "float64")
 
 
@@ -82,4 +84,12 @@ def has_elevation(dataset: DatasetReader, hints: Hints) -> bool:
     values = values[(values >= MIN_HEIGHT_M) & (values <= MAX_HEIGHT_M)]
     if values.size and (np.abs(values) <= 1).all():
         raise IngestError(f"its values are from -1 to 1, like those of an index or a mask. {remedy}")
+    # Without a nodata value, 0 is unknown.
+    values = values[values != 0]
+    is_unlabelled = re.fullmatch(NEUTRAL_PATTERN, quantity)
+    if is_unlabelled and values.size and values.min() >= MIN_SLOPE and np.median(values) <= MAX_MEDIAN_SLOPE:
+        raise IngestError(
+            f"its band does not name elevation, and its values from {values.min():g} to {values.max():g} could be "
+            f"slopes in degrees or percent. {remedy}"
+        )
     return True

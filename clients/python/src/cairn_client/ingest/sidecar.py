@@ -69,6 +69,17 @@ def read_sidecar(path: Path) -> Fields:
         raise IngestError(f"its sidecar {sidecar_path.name} is invalid: {cause}") from error
 
 
+def is_unrelated_json(path: Path) -> bool:
+    """Return whether it is too large for a sidecar, or is valid JSON with content but no member of a sidecar."""
+    try:
+        value = json.loads(read_small_file(path))
+    except IngestError:
+        return True
+    except (RecursionError, ValueError):
+        return False
+    return not isinstance(value, dict) or (bool(value) and Fields.model_fields.keys().isdisjoint(value))
+
+
 def choose_first(*values: ValueT | None) -> ValueT | None:
     return next((value for value in values if value is not None), None)
 
@@ -88,8 +99,11 @@ class Statement(Generic[ValueT]):
 
 def build_crs_statements(source: str, crs: CRS | None) -> list[Statement[CRS]]:
     """GDAL reports an unnamed local system for GeoTIFF keys that state only a unit."""
-    if crs is None or (crs.is_engineering and crs.name.lower().startswith(("unnamed", "unknown"))):
+    if crs is None:
         return []
+    horizontal_crs, *other_systems = crs.sub_crs_list or [crs]
+    if horizontal_crs.is_engineering and horizontal_crs.name.lower().startswith(("unnamed", "unknown")):
+        return [it for other in other_systems for it in build_crs_statements(source, other)]
     return [Statement(source, f"{crs.name} ({crs.type_name})", crs)]
 
 
@@ -141,6 +155,8 @@ class Hints:
     now: datetime
     gaps: dict[str, Any] = field(default_factory=dict)
     """The options that were read, because neither the sidecar nor the file has the value; None if not passed."""
+    time_statements: list[Statement[datetime]] = field(default_factory=list)
+    """Those that `choose_time` was given, also if the sidecar overrides them."""
 
     def fill_gap(self, name: str) -> Any:  # noqa: ANN401
         self.gaps[name] = self.options.model_dump(mode="json", include={name})[name]
@@ -159,6 +175,7 @@ class Hints:
     def build_refusal(self, problem: str, **examples: object) -> IngestError:
         """For a problem that no option resolves."""
         remedy = f", or write the right value, such as {json.dumps(examples)}, to {self.path}.json" if examples else ""
+        remedy = remedy or ", or delete the auxiliary file that is wrong"
         return IngestError(f"{problem}. Correct that{remedy}")
 
     def merge_statements(
@@ -186,6 +203,7 @@ class Hints:
 
     def choose_time(self, statements: Sequence[Statement[datetime]], problem: str) -> datetime:
         """`statements` has the best first, each with or without a zone. `problem` says why it may be empty."""
+        self.time_statements.extend(statements)
         time = self.sidecar.captured_at or self._choose_file_time(statements) or self.fill_gap("captured_at")
         if time is None:
             problem = f"its time {statements[0].text} is not that of a set clock" if statements else problem
@@ -238,7 +256,9 @@ class Hints:
         crs = self.merge_statements(statements, partial(is_same_system, position=position), crs=EXAMPLE_CRS)
         if crs and is_on_surface(crs):
             return crs
-        if self.sidecar.has_ground or (self.options.has_ground and not (crs and crs.is_geocentric)):
+        # --crs contradicts a local system, and --lat and --lon may be meant for other files.
+        is_contradicted = crs and (crs.is_geocentric or self.options.crs)
+        if self.sidecar.has_ground or (self.options.has_ground and not is_contradicted):
             return None
         if crs is None:
             raise self.build_error("it states no coordinate system with positions on Earth", crs=EXAMPLE_CRS)

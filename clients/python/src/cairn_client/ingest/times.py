@@ -34,6 +34,6 @@ def is_blank_time(text: str) -> bool:
 
 def parse_tiff_time(text: str) -> datetime:
     """Parse a time such as `2027:07:01 12:00:00` or one of RFC 3339, with or without a zone, or raise `ValueError`."""
-    if not (match := re.fullmatch(r"(\d{4})[:/-](\d\d)[:/-](\d\d)(.*)", text.strip())):
+    if not (match := re.fullmatch(r"(\d{4})[:/-](\d\d)[:/-](\d\d)(.*)", re.sub(" ?(UTC|GMT)$", "Z", text.strip()))):
         raise ValueError(f"{text!r} does not start with a date")
     return TIME_ADAPTER.validate_python("{}-{}-{}{}".format(*match.groups()))

@@ -11,9 +11,11 @@ UNIT_PATTERNS = {
     "ft": "ft|f(oo|ee)t|international f(oo|ee)t",
     "us-ft": "us.*(ft|f(oo|ee)t)|f(oo)?t.?us",
 }
+DATUM_SUFFIX_PATTERN = r"[ (]+(navd ?88|ngvd ?29|egm ?\d+|a?msl|a\.?s\.?l\.?|above (mean )?sea level)\)?$"
 
 
 def parse_height_unit(text: str) -> float | None:
     """Return the metres per unit, or None if `text` is no known unit of length."""
-    units = (unit for unit, pattern in UNIT_PATTERNS.items() if re.fullmatch(pattern, text.strip(), re.IGNORECASE))
+    text = re.sub(DATUM_SUFFIX_PATTERN, "", text.strip(), flags=re.IGNORECASE)
+    units = (unit for unit, pattern in UNIT_PATTERNS.items() if re.fullmatch(pattern, text, re.IGNORECASE))
     return METRES_PER_UNIT.get(next(units, ""))

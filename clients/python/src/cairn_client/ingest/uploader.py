@@ -10,15 +10,17 @@ from ..errors import ApiError
 from ..terrain.tile import TILE_KIND, TILE_KINDS, TILE_MEDIA_TYPE, TerrainError
 from .corrections import FileCorrection
 from .destination import NodeFullError, Product
-from .entries import LEGACY_PREFIX, TAG_PROPERTY, WHOLE_KEY, Entry, convert_from_ms, convert_to_ms
+from .entries import LEGACY_PREFIX, TAG_PROPERTY, WHOLE_KEY, Capture, Entry, convert_from_ms, convert_to_ms
 from .errors import IngestError
 from .ground import Ground, convert_footprint
-from .identity import compute_tag, dump_fields, encode_json
+from .identity import compute_tag, dump_fields, encode_json, measure_written_size
+from .input_tags import SHORT_TAG_DIGIT_COUNT, encode_input_tags
 from .kinds import DEFAULT_KINDS, PROPERTIES_KIND
 from .ledger import DERIVATION_VERSION, Result
 from .piece import Content, Piece
-from .proximity import is_near, measure_distance_m
+from .proximity import measure_distance_m
 from .sidecar import Hints
+from .stored_options import StoredOptions, format_option
 
 # A header of 1,410 bytes has this many for its source, kind, media type and properties, beside the largest footprint
 # and one superseded id.
@@ -35,6 +37,16 @@ def iter_parts(piece: Piece, refusal: str) -> Iterator[Piece]:
         yield from piece.split()
     except IngestError as error:
         raise IngestError(f"{refusal}, and {error}") from error
+
+
+def identify_capture(hints: Hints, time_ms: int) -> Capture:
+    """A camera may repeat the time of its last GPS fix, so all stated times count. Adding a zone changes none."""
+    statements = hints.time_statements
+    if not any(it.value and hints.is_plausible(it.value) for it in statements):
+        return Capture(time_ms, "", False)
+    times = {str(it.value.replace(tzinfo=None)) if it.value else it.text for it in statements}
+    times_tag = compute_tag(encode_json(sorted(times)))[:SHORT_TAG_DIGIT_COUNT]
+    return Capture(time_ms, times_tag, not (hints.sidecar.captured_at or "captured_at" in hints.gaps))
 
 
 @dataclass
@@ -54,22 +66,26 @@ class FileUpload:
         self.importance: float = self.hints.choose_member("importance") or 1
         self.properties = (self.hints.sidecar.properties or {}) | self.content.properties
         self.file_time_ms = convert_to_ms(self.content.whole.captured_at)
+        self.capture = identify_capture(self.hints, self.file_time_ms)
         self.entries: dict[tuple[str, str, str], list[Entry]] = {}
         """Those of the file's content, by recipe, kind and key."""
 
-    def put_content(self) -> Result:
+    def put_content(self, stored_options: StoredOptions) -> Result:
         """The tiles go first: they are small, and they are what other robots drive on."""
         self.destination.check_kind(self.kind)
         ground = self.content.whole.locate()
         self.correction.adopt_legacy_entries(self.file_time_ms, ground)
-        self.check_same_capture(ground)
+        stored_options.check_gaps(self.hints.path, self.get_gaps())
         recipe = self.compute_recipe(ground)
         self.adopt_legacy_pieces(recipe, ground)
+        equal_ids = {it.id for it in self.load_entries() if it.recipe == recipe}
+        entries = self.correction.list_outdated_entries(self.capture, equal_ids)
+        self.correction.check_auxiliaries_kept(it for it in entries if it.kind not in TILE_KINDS)
         self.put_tiles()
         pieces = [it for it in self.load_entries() if it.recipe == recipe and not it.is_superseded]
         kept_ids = {*self.ids, *(it.id for it in pieces)}
         if self.kind in DEFAULT_KINDS:
-            self.outdated_entries = self.correction.list_outdated_entries(self.file_time_ms, kept_ids)
+            self.outdated_entries = self.correction.list_outdated_entries(self.capture, kept_ids)
         keys = [it.key.split(".") for it in pieces if it.kind == self.kind and it.key]
         split_keys = {".".join(parts[:count]) for parts in keys for count in range(len(parts))}
         self.put_piece(self.content.whole, WHOLE_KEY, recipe, split_keys, lambda: ground)
@@ -84,22 +100,19 @@ class FileUpload:
             self.entries.setdefault((entry.recipe, entry.kind, entry.key), []).append(entry)
         return entries
 
-    def check_same_capture(self, ground: Ground | None) -> None:
-        """--captured-at gives one time to many captures, so on other ground it does not identify a correction."""
-        if not (ground and self.hints.gaps.get("captured_at") and self.kind in DEFAULT_KINDS):
-            return
-        entries = self.correction.list_outdated_entries(self.file_time_ms, ())
-        positions = [Ground(it.lat, it.lon) for it in entries if it.content_tag != self.file.content_tag]
-        if positions and not any(is_near(ground, position) for position in positions):
-            raise IngestError(
-                f"it is at {ground.lat}, {ground.lon}, but its path is stored at {positions[0].lat}, "
-                f"{positions[0].lon} with the same --captured-at. Pass another time if it is a new capture, or write "
-                f"captured_at to {self.hints.path}.json if it replaces that one"
-            )
+    def get_gaps(self) -> dict[str, Any]:
+        """A --kind of a hazard adds an observation, and so contradicts no stored one."""
+        return {name: it for name, it in self.hints.gaps.items() if name != "kind" or self.file.is_correctable}
+
+    def list_auxiliary_types(self) -> list[str]:
+        has_members = self.file.is_correctable and bool(self.file.sidecar.model_fields_set)
+        return [*self.file.auxiliary_types, *["sidecar"] * has_members]
 
     def build_result(self) -> Result:
-        has_members = self.file.is_correctable and bool(self.file.sidecar.model_fields_set)
-        return Result(list(self.ids), self.file_time_ms, dict(self.hints.gaps), has_members, DERIVATION_VERSION)
+        types, sizes = self.list_auxiliary_types(), measure_written_size(self.hints.path)
+        return Result(
+            list(self.ids), self.capture, self.get_gaps(), "sidecar" in types, DERIVATION_VERSION, types, sizes
+        )
 
     def compute_recipe(self, ground: Ground | None) -> str:
         """Return that of the pieces. A file that is too wide for one `ground` has only the settings that locate it."""
@@ -111,9 +124,15 @@ class FileUpload:
 
     def adopt_legacy_pieces(self, recipe: str, ground: Ground | None) -> None:
         """Keep the pieces that 0.5.0 stored with these settings, unless it gave them another position or time."""
-        entries = [it for it in self.ledger.list_entries(self.file.content_tag) if it.recipe.startswith(LEGACY_PREFIX)]
-        legacy_recipe = entries and LEGACY_PREFIX + self.file.compute_legacy_settings_hash()
-        entries = [it for it in entries if it.recipe == legacy_recipe and not it.is_superseded]
+        entries = [
+            it for it in self.ledger.list_entries(self.file.content_tag) if not (it.path_tag or it.is_superseded)
+        ]
+        has_recipes = any(it.recipe.startswith(LEGACY_PREFIX) for it in entries)
+        legacy_recipe = has_recipes and LEGACY_PREFIX + self.file.compute_legacy_settings_hash()
+        adoptable_entries = [it for it in entries if it.recipe == legacy_recipe]
+        # Without the ledger, or with other settings, they only show whether an option would move the file.
+        other_entries = [it for it in entries if it.recipe == "" or it.recipe.startswith(LEGACY_PREFIX)]
+        entries = adoptable_entries or (other_entries if self.file.is_correctable else [])
         pieces = {it.key: it for it in entries if it.kind == self.kind}
         # The first piece has the time of the whole file, and a shift of the datum moves all alike.
         piece, key = self.content.whole, WHOLE_KEY
@@ -125,15 +144,24 @@ class FileUpload:
         if (first := pieces.get(key)) is None:
             return
         if first.file_time_ms is not None and first.file_time_ms != convert_to_ms(piece.captured_at):
-            if self.hints.gaps.get("captured_at"):
-                stored_at = convert_from_ms(first.file_time_ms).isoformat()
-                problem = f"it is stored with the time {stored_at}, but --captured-at is {piece.captured_at}"
-                raise self.hints.build_refusal(problem, captured_at=stored_at)
-            return
+            stored_at = convert_from_ms(first.file_time_ms).isoformat()
+            self.check_legacy_options(["captured_at", "time_zone"], f"the time {stored_at}")
+            adoptable_entries = []
         position = piece.locate() if key else ground
-        if position and measure_distance_m(position, Ground(first.lat, first.lon)) <= MAX_LEGACY_SHIFT_M:
-            kept = [it for it in entries if it.kind in (self.kind, PROPERTIES_KIND)]
+        if position and measure_distance_m(position, Ground(first.lat, first.lon)) > MAX_LEGACY_SHIFT_M:
+            self.check_legacy_options(["lat", "lon", "crs"], f"the position {first.lat}, {first.lon}")
+        elif position:
+            kept = [it for it in adoptable_entries if it.kind in (self.kind, PROPERTIES_KIND)]
             self.ledger.replace_entries(it._replace(recipe=recipe, file_time_ms=self.file_time_ms) for it in kept)
+
+    def check_legacy_options(self, names: Iterable[str], stored_text: str) -> None:
+        """0.5.0 recorded no options, so refuse any of `names` that may be the cause of a changed time or position."""
+        if values := {name: it for name in names if (it := self.hints.gaps.get(name)) is not None}:
+            options = " ".join(format_option(*it) for it in values.items())
+            raise IngestError(
+                f"it is stored with {stored_text}, which {options} would change. Pass the stored options, or write "
+                f"the right {', '.join(values)} to its sidecar {self.hints.path}.json"
+            )
 
     def iter_tiles(self) -> Iterator[tuple[str, Product]]:
         """Yield each with its recipe."""
@@ -150,7 +178,7 @@ class FileUpload:
             self.destination.warn(f"{self.hints.path} gives no {'further ' if tile else ''}{TILE_KIND}: {error}")
 
     def list_outdated_tiles(self, kept_ids: Iterable[str]) -> list[Entry]:
-        entries = self.correction.list_outdated_entries(self.file_time_ms, set(kept_ids))
+        entries = self.correction.list_outdated_entries(self.capture, set(kept_ids))
         return [entry for entry in entries if entry.kind in TILE_KINDS]
 
     def put_tiles(self) -> None:
@@ -168,13 +196,15 @@ class FileUpload:
                 self.load_entries()
                 equal_entries = (self.find_entry(recipe, product.kind, WHOLE_KEY) for recipe, product in tiles)
                 self.outdated_entries = self.list_outdated_tiles(it.id for it in equal_entries if it)
+                self.correction.check_auxiliaries_kept(self.outdated_entries)
             for recipe, product in tiles:
                 if not self.keep_entry(recipe, product.kind, WHOLE_KEY):
                     self.put_product(product, recipe, WHOLE_KEY, {})
             if self.ids:
                 result = self.build_result()._replace(has_sidecar_members=False)
                 self.ledger.add_result(self.file.content_tag, settings_hash, result)
-        self.correction.withdraw_entries(self.list_outdated_tiles(self.ids), self.file_time_ms)
+        self.correction.check_auxiliaries_kept(outdated_tiles := self.list_outdated_tiles(self.ids))
+        self.correction.withdraw_entries(outdated_tiles, self.file_time_ms)
         self.outdated_entries = []
 
     def find_entry(self, recipe: str, kind: str, key: str) -> Entry | None:
@@ -238,6 +268,8 @@ class FileUpload:
         nearest = min(candidates, key=lambda it: (math.dist((it.lat, it.lon), (lat, lon)), it.id), default=None)
         # Without `supersedes`, an observation that has been superseded would get its old id again.
         replaced = nearest or next(reversed(self.entries.get((recipe, product.kind, key), [])), None)
+        input_tags = encode_input_tags(self.get_gaps(), self.list_auxiliary_types())
+        entry = entry._replace(times_tag=self.capture.times_tag, input_tags=input_tags)
         return entry._replace(supersedes=replaced.id if replaced else "")
 
     def put_product(self, product: Product, recipe: str, key: str, properties: dict[str, Any]) -> None:
