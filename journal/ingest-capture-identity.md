@@ -19,3 +19,9 @@ If the old content is still stored under another name, the new one is stored bes
 
 - A new sidecar beside the old content is, byte for byte, a correction of that content. The manual gives the order in which to reuse a name.
 - Two captures at one path whose own times are all equal, such as photos with a repeated GPS time and no `DateTimeOriginal`, count as one.
+- A cleaned cloud that has lost its first point has a new time, and so is a new capture.
+
+## Cost
+
+500 photos, on real processes and a busy machine, alternately three times each: a first run took 6.2 to 6.4 CPU seconds before this and the related fixes, and 6.5 to 6.9 after. A repeat took 1.6, and 1.7 to 1.9.
+A photo's `ingest_tag` grew by 11 bytes.

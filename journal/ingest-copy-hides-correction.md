@@ -6,4 +6,6 @@
 
 **Fix.** A copy must have the content, and is reported with status 1, as one with an old sidecar is. A copy without a sidecar is recorded as an owner too. Copies are read only if the content has other observations than the file's own; an unreadable one is named, and a hung one costs 20 s for its directory.
 
+A sidecar's property `piece` was also read back as a piece's key after a lost ledger. The header's tag now marks pieces.
+
 **Tests.** `tests/test_ingest_corrections.py`, and those seeds of `tests/test_ingest_sequences.py`, whose last check covers copies again.

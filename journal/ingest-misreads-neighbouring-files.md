@@ -1,6 +1,6 @@
 # Ingest misjudged the files beside a file
 
-**Found by** a tester (a model), on real processes. An edit of `DEM.tfw` did not correct `dem.tif`. A world file with ten decimals in degrees contradicted its own raster. An unrelated `calibration.json` made `calibration.yaml` fail each run.
+**Found by** a tester (a model), on real processes. An edit of `DEM.tfw` did not correct `dem.tif`. A world file with ten decimals in degrees contradicted its own raster. An unrelated `calibration.json` made `calibration.yaml` fail each run. By reading, the tester also saw that directories with one inode number, as Btrfs subvolumes have over NFS, were skipped silently; they are now told apart by their resolved paths.
 
 **Cause.** GDAL ignores the case of the whole name, and ingest only that of the suffix. The rounding of a cell's size adds up across 8,000 cells. Any JSON file of a stem counted as a sidecar.
 

@@ -15,13 +15,14 @@ from ingest_support import CAPTURED_AT, write_photo, write_sidecar
 from terrain_support import ORIGIN, create_heights, write_raster
 from test_ingest_faults import TIME_OPTION, list_current_headers
 from test_ingest_formats import TIME, read_file
-from test_ingest_sequences import Robot
+from test_ingest_sequences import Robot, configure_fork_server
 
 pytestmark = pytest.mark.filterwarnings("ignore::rasterio.errors.NotGeoreferencedWarning")
 
 
 @pytest.fixture
-def robot(tmp_path):
+def robot(tmp_path, monkeypatch):
+    configure_fork_server(monkeypatch)
     with contextlib.ExitStack() as stack:
         yield Robot(tmp_path / "robot", stack)
 
@@ -96,6 +97,21 @@ def test_a_file_that_has_lost_its_prj_file_is_refused(robot, files, has_ledger):
     assert "stored with a .prj file, but it now has none" in output
     write_sidecar(path, **parse_advised_members(output))
     assert [it.supersedes for it in store_files(robot, files, *options)] == [[it.id] for it in old_headers]
+
+
+def test_a_file_that_has_lost_its_world_file_is_refused_although_a_copy_keeps_its_observations(robot, files):
+    for name in "ab":
+        write_sidecar(write_raster(files / f"{name}.tif", create_heights(20, 20), None), **TIME)
+        (files / f"{name}.tfw").write_text(f"1\n0\n0\n-1\n{ORIGIN.c}\n{ORIGIN.f}\n")
+    store_files(robot, files)
+    (files / "a.tfw").unlink()
+    assert "stored with a world file" in check_refusal(robot, files, "--lat", 68, "--lon", -150)
+
+
+def test_a_sidecars_property_piece_makes_no_piece_after_a_lost_ledger(robot, files):
+    headers = store_files(robot, write_sidecar(write_photo(files / "a.jpg"), properties={"piece": "core 7"}))
+    robot.delete_ledger()
+    assert store_files(robot, files) == headers
 
 
 def test_no_edit_and_no_lost_ledger_applies_other_options(robot, files):

@@ -15,8 +15,10 @@ from blake3 import blake3
 from cairn_client import ApiError, Client
 from cairn_client.entry_points import run_ingest
 from cairn_client.ingest import files as files_module
+from cairn_client.ingest.discovery import Listing
 from cairn_client.ingest.errors import PostponedError
 from cairn_client.ingest.formats import READERS
+from cairn_client.ingest.supervisor import Supervisor
 
 from ingest_fleet import Fleet, list_child_ids, list_headers
 from ingest_support import CAPTURED_AT, write_photo, write_sidecar
@@ -78,6 +80,17 @@ def test_each_visible_file_is_stored_or_named(fleet, files, tmp_path):
         output = fleet.run_ingest(status=1)
     assert "drive.mcap.zstd: it is compressed" in output
     assert "3 of 5 files are stored" in output
+
+
+def test_directories_with_one_inode_number_are_all_listed(files, monkeypatch):
+    """Btrfs subvolumes have that over NFS."""
+    for name in "ab":
+        (files / name).mkdir()
+        write_photo(files / name / "a.jpg")
+    read_status, listing = Path.stat, Listing(Supervisor())
+    monkeypatch.setattr(Path, "stat", lambda path, **it: read_status(files if path.parent == files else path, **it))
+    listing.add_arguments([files])
+    assert list(listing.versions) == [files / "a/a.jpg", files / "b/a.jpg"]
 
 
 def test_the_clock_of_a_network_share_does_not_shorten_the_settling_time(tmp_path, monkeypatch):

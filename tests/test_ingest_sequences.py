@@ -45,6 +45,11 @@ CONTEXT = multiprocessing.get_context("forkserver")
 CONTEXT.set_forkserver_preload(["cairn_client.ingest.command", __name__])
 
 
+def configure_fork_server(monkeypatch):
+    monkeypatch.setenv("OPENBLAS_NUM_THREADS", "1")
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parent), prepend=os.pathsep)
+
+
 def run_command(arguments, log_path, kill_step):
     """Kill this process and its children at `kill_step`. Each put has two steps: its start and its end."""
     put_observation, steps = Client.put_observation, iter(range(10**6))
@@ -352,7 +357,6 @@ class AmbiguousSequence(Sequence):
     [*((Sequence, seed) for seed in [*SEEDS, *REGRESSION_SEEDS]), *((AmbiguousSequence, seed) for seed in SEEDS)],
 )
 def test_current_observations_equal_those_of_a_first_ingest(tmp_path, sequence_class, seed, monkeypatch):
-    monkeypatch.setenv("OPENBLAS_NUM_THREADS", "1")
-    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parent), prepend=os.pathsep)
+    configure_fork_server(monkeypatch)
     with contextlib.ExitStack() as stack:
         sequence_class(seed, tmp_path, stack).run_steps()

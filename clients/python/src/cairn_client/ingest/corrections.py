@@ -52,6 +52,8 @@ class FileCorrection:
     size_bytes: int = 0
     conflicting_paths: set[Path] = field(default_factory=set)
     """The copies that keep observations current which this file would replace."""
+    shared_entries: list[Entry] = field(default_factory=list)
+    """Those of these observations that have the file's content."""
     _copies: dict[tuple[Path, str], FileIdentity | None] = field(default_factory=dict)
     _prefix_tags: dict[tuple[int, int], str] = field(default_factory=dict)
 
@@ -97,6 +99,7 @@ class FileCorrection:
         """Raises `CopyConflictError` if an entry of other content may or may not be of this capture."""
         ledger, outdated_entries, ambiguous_entries = self.destination.ledger, list[Entry](), list[Entry]()
         self.conflicting_paths.clear()
+        self.shared_entries.clear()
         for entry in ledger.list_correctable_entries(self.file, capture.time_ms):
             if entry.content_tag != self.file.content_tag:
                 if (is_same_capture := self._is_same_capture(capture, entry)) is False:
@@ -159,24 +162,25 @@ class FileCorrection:
         values = {name: value for result in results for name, value in result.gaps.items()}
         return StoredOptions(values, decode_option_tags(entry.input_tags))
 
-    def check_auxiliaries_kept(self, outdated_entries: Iterable[Entry]) -> None:
-        """An auxiliary file that was deleted, or not moved with its file, must not silently replace observations."""
+    def check_auxiliaries_kept(self, capture: Capture, kept_ids: Collection[str], has_tiles: bool = True) -> None:
+        """An auxiliary file that was deleted, or not moved with its file, must not silently change observations."""
         file = self.file
-        if (file.sidecar.replaces or {}).get(file.content_tag):
-            return
+        is_confirmed = (file.sidecar.replaces or {}).get(file.content_tag)
         present_types = {
             *file.auxiliary_types,
             *["sidecar"] * file.has_sidecar,
             *[".prj file"] * bool(file.sidecar.crs),
         }
-        for entry in (it for it in outdated_entries if it.content_tag == file.content_tag):
+        for entry in [*self.list_outdated_entries(capture, kept_ids), *self.shared_entries]:
+            if entry.content_tag != file.content_tag or (entry.kind in TILE_KINDS and not has_tiles):
+                continue
             if not (lost_types := decode_auxiliary_types(entry.input_tags) - present_types):
                 continue
             # A file without which the observation was the same has stated nothing.
             for result in self.destination.ledger.read_results(file.content_tag, has_superseded=True).values():
                 if entry.id in result.ids:
                     lost_types &= set(result.auxiliary_types)
-            if lost_types:
+            if lost_types and not is_confirmed:
                 members = {} if lost_types == {"sidecar"} else {"replaces": {file.content_tag: True}}
                 raise self.build_lost_file_error(" and a ".join(sorted(lost_types)), members)
 
@@ -195,6 +199,7 @@ class FileCorrection:
             if (entry.id in result.ids) if result else not is_shared:
                 if is_shared and self.file.is_correctable and copy.is_correctable:
                     self.conflicting_paths.add(copy.path)
+                    self.shared_entries.append(entry)
                 return True
         return False
 

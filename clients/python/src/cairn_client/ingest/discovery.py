@@ -29,8 +29,8 @@ class Listing:
     """Those of `versions` that have a JSON sidecar."""
     skipped_paths: list[Path] = field(default_factory=list)
     errors: dict[Path, str] = field(default_factory=dict)
-    directory_ids: set[tuple[int, int]] = field(default_factory=set)
-    """The device and inode of each listed directory, because links can form a cycle."""
+    resolved_directories: set[Path] = field(default_factory=set)
+    """Links can form a cycle. Inodes would not do: Btrfs subvolumes share them over NFS."""
 
     def add_arguments(self, paths: Sequence[Path]) -> None:
         """A named file is stored whatever its suffix is, unless it is an auxiliary file of another."""
@@ -55,10 +55,10 @@ class Listing:
         named_paths = set(pending_paths)
 
         def add_path(path: Path) -> None:
-            if not stat.S_ISDIR((status := path.stat()).st_mode):
+            if not stat.S_ISDIR(path.stat().st_mode):
                 file_paths.extend({path} & named_paths)
-            elif (directory_id := (status.st_dev, status.st_ino)) not in self.directory_ids:
-                self.directory_ids.add(directory_id)
+            elif (directory := path.resolve()) not in self.resolved_directories:
+                self.resolved_directories.add(directory)
                 pending_paths.extend(reversed(self._add_entries(path)))
 
         while pending_paths:

@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 
 from ..models import Header
 from .identity import TAG_DIGIT_COUNT
+from .input_tags import PIECE_LETTER
 from .kinds import DEFAULT_KINDS
 from .times import UNIX_EPOCH
 
@@ -75,7 +76,7 @@ def parse_entry(header: Header) -> Entry | None:
     match, file_name = TAG_PATTERN.fullmatch(str(properties.get(TAG_PROPERTY))), properties.get("file_name")
     if header.kind not in DEFAULT_KINDS or not (match or isinstance(file_name, str)):
         return None
-    key = str(properties.get("piece", WHOLE_KEY))
+    key = str(properties.get("piece", WHOLE_KEY)) if not match or PIECE_LETTER in match["inputs"] else WHOLE_KEY
     entry = Entry(header.id, header.kind, key, header.lat, header.lon, str(file_name))._replace(
         file_time_ms=convert_to_ms(header.captured_at),
         supersedes=",".join(header.supersedes),

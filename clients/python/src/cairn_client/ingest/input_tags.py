@@ -22,6 +22,8 @@ OPTION_LETTERS = {
     "importance": "I",
 }
 AUXILIARY_LETTERS = {"sidecar": "S", ".prj file": "P", "world file": "W", "GDAL file such as .aux.xml": "G"}
+# Marks a part of a file, because a sidecar can give a whole file the property `piece` too.
+PIECE_LETTER = "D"
 # What a gap is filled with if the option is not passed. The default `radius_m` and `kind` depend on the format.
 OPTION_DEFAULTS: dict[str, Any] = {"height_unit": "m", "importance": 1, "radius_m": None, "kind": None}
 SHORT_TAG_DIGIT_COUNT = 6

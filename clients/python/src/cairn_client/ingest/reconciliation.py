@@ -33,8 +33,8 @@ def reconcile_file(correction: FileCorrection) -> list[str]:
             ledger.add_result(file.content_tag, file.settings_hash, result)
     ledger.add_owner(file, result.ids)
     outdated_entries = correction.list_outdated_entries(result.capture, set(result.ids))
-    if not is_described:
-        correction.check_auxiliaries_kept(outdated_entries)
+    if outdated_entries and not is_described:
+        correction.check_auxiliaries_kept(result.capture, set(result.ids))
     correction.withdraw_entries(outdated_entries, result.capture.time_ms)
     if correction.conflicting_paths:
         raise CopyConflictError(

@@ -14,7 +14,7 @@ from .entries import LEGACY_PREFIX, TAG_PROPERTY, WHOLE_KEY, Capture, Entry, con
 from .errors import IngestError
 from .ground import Ground, convert_footprint
 from .identity import compute_tag, dump_fields, encode_json, measure_written_size
-from .input_tags import SHORT_TAG_DIGIT_COUNT, encode_input_tags
+from .input_tags import PIECE_LETTER, SHORT_TAG_DIGIT_COUNT, encode_input_tags
 from .kinds import DEFAULT_KINDS, PROPERTIES_KIND
 from .ledger import DERIVATION_VERSION, Result
 from .piece import Content, Piece
@@ -79,9 +79,8 @@ class FileUpload:
         recipe = self.compute_recipe(ground)
         self.adopt_legacy_pieces(recipe, ground)
         equal_ids = {it.id for it in self.load_entries() if it.recipe == recipe}
-        entries = self.correction.list_outdated_entries(self.capture, equal_ids)
-        self.correction.check_auxiliaries_kept(it for it in entries if it.kind not in TILE_KINDS)
-        self.put_tiles()
+        self.correction.check_auxiliaries_kept(self.capture, equal_ids, has_tiles=False)
+        self.put_tiles(equal_ids)
         pieces = [it for it in self.load_entries() if it.recipe == recipe and not it.is_superseded]
         kept_ids = {*self.ids, *(it.id for it in pieces)}
         if self.kind in DEFAULT_KINDS:
@@ -181,7 +180,7 @@ class FileUpload:
         entries = self.correction.list_outdated_entries(self.capture, set(kept_ids))
         return [entry for entry in entries if entry.kind in TILE_KINDS]
 
-    def put_tiles(self) -> None:
+    def put_tiles(self, piece_ids: set[str]) -> None:
         """The tiles have a result of their own, so that they are derived once although the source waits for space."""
         settings_hash = compute_tag(encode_json([self.file.settings_hash, dump_fields(self.hints.options)]))
         result = self.ledger.read_results(self.file.content_tag).get(settings_hash)
@@ -190,21 +189,23 @@ class FileUpload:
         else:
             tiles: Iterable[tuple[str, Product]] = self.iter_tiles()
             self.load_entries()
-            if self.list_outdated_tiles([]):
+            if self.list_outdated_tiles(piece_ids) or self.correction.shared_entries:
                 # No tile may supersede one that a later tile equals.
                 tiles = list(tiles)
                 self.load_entries()
                 equal_entries = (self.find_entry(recipe, product.kind, WHOLE_KEY) for recipe, product in tiles)
-                self.outdated_entries = self.list_outdated_tiles(it.id for it in equal_entries if it)
-                self.correction.check_auxiliaries_kept(self.outdated_entries)
+                equal_ids = piece_ids | {it.id for it in equal_entries if it}
+                self.correction.check_auxiliaries_kept(self.capture, equal_ids)
+                self.outdated_entries = self.list_outdated_tiles(equal_ids)
             for recipe, product in tiles:
                 if not self.keep_entry(recipe, product.kind, WHOLE_KEY):
                     self.put_product(product, recipe, WHOLE_KEY, {})
             if self.ids:
                 result = self.build_result()._replace(has_sidecar_members=False)
                 self.ledger.add_result(self.file.content_tag, settings_hash, result)
-        self.correction.check_auxiliaries_kept(outdated_tiles := self.list_outdated_tiles(self.ids))
-        self.correction.withdraw_entries(outdated_tiles, self.file_time_ms)
+        if outdated_tiles := self.list_outdated_tiles(self.ids):
+            self.correction.check_auxiliaries_kept(self.capture, {*piece_ids, *self.ids})
+            self.correction.withdraw_entries(outdated_tiles, self.file_time_ms)
         self.outdated_entries = []
 
     def find_entry(self, recipe: str, kind: str, key: str) -> Entry | None:
@@ -268,7 +269,7 @@ class FileUpload:
         nearest = min(candidates, key=lambda it: (math.dist((it.lat, it.lon), (lat, lon)), it.id), default=None)
         # Without `supersedes`, an observation that has been superseded would get its old id again.
         replaced = nearest or next(reversed(self.entries.get((recipe, product.kind, key), [])), None)
-        input_tags = encode_input_tags(self.get_gaps(), self.list_auxiliary_types())
+        input_tags = encode_input_tags(self.get_gaps(), self.list_auxiliary_types()) + PIECE_LETTER * bool(key)
         entry = entry._replace(times_tag=self.capture.times_tag, input_tags=input_tags)
         return entry._replace(supersedes=replaced.id if replaced else "")
 
