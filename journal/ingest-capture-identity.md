@@ -7,7 +7,7 @@ New content at a stored path either corrects the old or is the next capture. The
 | The chosen time | A sidecar or `--captured-at` outlasts the content, and a camera repeats its last fix. |
 | The time, and ground within 50 m | Tried. It withdrew adjacent surveys, and skipped wide ones. A second scan of one site passes any test of the ground. |
 | The sidecar was written since | Not built. Two cards with one date in their sidecars pass it, and timestamps do not survive a copy or a lost ledger. |
-| **All times that the file states itself** | Chosen. Their hash is in the header, so it outlasts the ledger. |
+| **All times that the file states itself** | Chosen. Their hash is in the header, so it outlasts the ledger. Times that a sidecar overrides do not count: a stuck clock is one reason to write it. |
 | **The old content is a prefix of the new, padded with zeros** | Chosen too: an interrupted copy needs no time. The ledger has the two sizes, and the test costs one more read of the file, only where it would be refused. |
 
 Otherwise the file is refused. A refusal needs an answer for "it is a correction", and no existing member could say that without also applying to the next capture. So the sidecar's `replaces`

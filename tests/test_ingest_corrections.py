@@ -63,6 +63,11 @@ def test_a_time_from_outside_the_file_identifies_no_capture(robot, files, member
     check_refusal(robot, files, *TIME_OPTION)
 
 
+def test_a_time_that_the_sidecar_overrides_identifies_no_capture(robot, files):
+    store_files(robot, write_sidecar(write_photo(files / "a.jpg"), captured_at="2024-07-01T13:00:00Z"))
+    assert "a correction or a new capture" in check_refusal(robot, write_photo(files / "a.jpg", seed=2))
+
+
 def test_a_renamed_capture_frees_its_name_although_the_time_is_from_the_option(robot, files):
     old_headers = store_files(robot, write_photo(files / "a.jpg", gps_tags={}), *TIME_OPTION)
     (files / "a.jpg").rename(files / "first.jpg")

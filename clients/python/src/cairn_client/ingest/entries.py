@@ -25,7 +25,7 @@ class Capture(NamedTuple):
 
     time_ms: int
     times_tag: str
-    """A hash of all times that the file states. Empty if none is that of a set clock."""
+    """A hash of all times that the file states. Empty if none is that of a set clock, or the sidecar has another."""
     is_own_time: bool
     """`time_ms` is from neither the sidecar nor --captured-at, which can outlast the content."""
 

@@ -42,7 +42,9 @@ def iter_parts(piece: Piece, refusal: str) -> Iterator[Piece]:
 def identify_capture(hints: Hints, time_ms: int) -> Capture:
     """A camera may repeat the time of its last GPS fix, so all stated times count. Adding a zone changes none."""
     statements = hints.time_statements
-    if not any(it.value and hints.is_plausible(it.value) for it in statements):
+    own_times = [it.value for it in statements if it.value and hints.is_plausible(it.value)]
+    # A time that the sidecar overrides is wrong, and may be so for each capture.
+    if not own_times or hints.sidecar.captured_at not in (None, *own_times):
         return Capture(time_ms, "", False)
     times = {str(it.value.replace(tzinfo=None)) if it.value else it.text for it in statements}
     times_tag = compute_tag(encode_json(sorted(times)))[:SHORT_TAG_DIGIT_COUNT]
