@@ -17,4 +17,4 @@ Creating `generation` at the initialisation was rejected: a bundle would ship it
 **Test.** `absent_files::a_directory_that_has_lost_all_its_data_reports_that_if_its_owner_file_or_its_bundle_remains` and `the_store_beneath_a_mount_point_is_refused_if_it_is_unused_and_reported_otherwise` in cairn-store.
 
 **Cost and limits.** One small file. To replace a disk, copying a new bundle's `data/` no longer suffices; `cairn fleet init-disk` does, as the manual has always said.
-A read-only bundle records nothing. A disk that got a copy of the shipped `data/` has its nonce, so a start beneath that mount warns of lost observations, and is not refused.
+A read-only bundle records nothing. A copy of a store has its nonce, and needed [a count of starts](copied-directory-hides-puts.md). A disk that got a copy of the shipped `data/` has its nonce, so a start beneath that mount warns of lost observations, and is not refused.

@@ -10,7 +10,7 @@ import httpx
 
 from support import Endpoint
 
-Fault = Literal["drop", "truncate", "corrupt", 404, 429, 500, 502] | None
+Fault = Literal["drop", "truncate", "corrupt", 404, 429, 500, 502, 503] | None
 
 
 @contextmanager

@@ -143,6 +143,25 @@ def test_a_repeat_fetches_only_missing_payloads(station: Endpoint, captures: lis
     assert damaged_path.read_bytes() == damaged.payload
 
 
+def test_an_unavailable_payload_costs_no_row(station: Endpoint, captures: list[Capture], tmp_path: Path) -> None:
+    with start_proxy(station, lambda path: 503 if captures[3].id in path else None) as proxy:
+        result = proxy.run_command(CAIRN, "export", "--payloads", tmp_path, check=False)
+    rows = parse_rows(result.stdout)
+    assert (result.returncode, len(rows)) == (1, len(captures))
+    assert [key for key, row in rows.items() if not row["payload_path"]] == [captures[3].id]
+
+
+def test_an_observation_that_arrives_again_has_one_row(station: Endpoint, captures: list[Capture]) -> None:
+    def repeat_first_feature(body: bytes) -> bytes:
+        page = json.loads(body)
+        if "features" in page:
+            page["features"] += page["features"][:1]
+        return json.dumps(page).encode()
+
+    with start_proxy(station, lambda path: None, repeat_first_feature) as proxy:
+        assert len(parse_rows(proxy.run_command(CAIRN, "export").stdout)) == len(captures)
+
+
 @pytest.mark.parametrize(("name", "message"), [("existing.csv", "already exists"), ("new.xlsx", "pass --format")])
 def test_a_bad_output_path_changes_nothing(station: Endpoint, tmp_path: Path, name: str, message: str) -> None:
     (tmp_path / "existing.csv").write_text("results")

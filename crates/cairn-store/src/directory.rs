@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `store.json`, `store.copy.json` | `format` (2), the node's name and role, a random `nonce`, and a `checksum`. A start upgrades format 1, which has no copy and no checksums. |
 //! | `owner.json` | The node, role and nonce, the hash of the fleet's CA certificate, and a checksum. The first start writes it, and later ones restore `store.json` from it. |
+//! | `starts.json` | The number of starts, and what the bundle's `disk.json` held before the last one (`disk_record.rs`) |
 //! | `superseded.records` | Only after a manifest from an old backup has arrived: the earlier pages that the node still applies. The copy of the manifest that outlasts a disk, `received.records`, is in the bundle. |
 //! | `complete.records` | The last complete manifest, for a start while the next one has arrived in part |
 //! | `archive.json` | On a station with object storage: which archive it has claimed. The bundle has a copy. |
@@ -161,8 +162,6 @@ pub struct Directory {
     pub path: PathBuf,
     pub identity: Identity,
     binding: Option<Binding>,
-    /// Whether `owner.json` existed before this opening, which shows that the directory has had an index.
-    pub was_bound: bool,
     pub profile: StorageProfile,
     pub quarantine: Quarantine,
     /// `None` once the index is marked as damaged.
@@ -213,7 +212,6 @@ impl Directory {
         }
         let was_bound = path.join(BINDING_FILE).try_exists()?;
         Ok(Self {
-            was_bound,
             // A used directory without the bound may have lost its only segment too.
             min_segment_count: read_segment_count(&path).max((was_bound && read_generation(&path).is_none()).into()),
             binding: config.owner_fleet.as_ref().map(|fleet| Binding::new(&identity, fleet)),

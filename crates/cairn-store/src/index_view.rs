@@ -15,6 +15,7 @@ use rusqlite::{Connection, OpenFlags};
 use crate::binding::Binding;
 use crate::config::StoreConfig;
 use crate::directory::{check_owner, measure_reserved_bytes};
+use crate::disk_record::check_earlier_use;
 use crate::error::{Result, ignore_not_found};
 use crate::identity::Identity;
 use crate::index::damage::{read_damaged_ranges, read_losses};
@@ -98,9 +99,12 @@ impl IndexView {
 
     /// As [`Self::open`], but it refuses a directory that a start of the node in `config` would refuse.
     pub fn open_own(config: &StoreConfig) -> Result<Option<Self>> {
-        check_owner(config, &Identity::read(&config.directory)?)?;
-        Binding::read_checked(config)?;
-        Self::open(&config.directory)
+        let identity = Identity::read(&config.directory)?;
+        check_owner(config, &identity)?;
+        let identity = Binding::read_checked(config)?.unwrap_or(identity);
+        let index = Self::open(&config.directory)?;
+        check_earlier_use(config, Some(&identity), index.is_some())?;
+        Ok(index)
     }
 
     /// Returns `None` if the index has this release's schema, and fails if it has a later one's.

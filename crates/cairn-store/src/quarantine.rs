@@ -7,7 +7,7 @@
 //! | `unidentified-ADDRESS-RANDOM` | Bytes of a record whose head is destroyed |
 //! | `control-records-lost` | Nothing; an index rebuild could not read the node's control records |
 //! | `records-missing` | Nothing; the segments may lack records that only a lost index listed |
-//! | `other-disk-used` | Nothing; the node ran on another disk before it started on this one |
+//! | `other-disk-used` | Nothing; the node ran on another disk or copy before it started on this one |
 
 mod reader;
 

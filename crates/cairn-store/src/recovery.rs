@@ -51,7 +51,7 @@ use self::triage::{Finding, Triage};
 use crate::committer::Committer;
 use crate::config::StoreConfig;
 use crate::directory::{Directory, is_nearly_full, read_generation, read_record_footprint_bytes};
-use crate::disk_record::DiskRecord;
+use crate::disk_record::{DiskHistory, has_had_index};
 use crate::early_eviction::{forget_freed_records, has_freed_records, make_room_for_start};
 use crate::error::{Result, StoreError};
 use crate::index::INDEX_FILE;
@@ -68,7 +68,7 @@ use crate::index::row::{PayloadRow, find_row, select_rows};
 use crate::index::streams::{read_changed_streams, read_live_alias_set, read_retired_item_count};
 use crate::index::write::{Durability, Index, IndexChange};
 use crate::packs::read_archive_state;
-use crate::quarantine::{CONTROL_RECORDS_FILE, MISSING_RECORDS_FILE};
+use crate::quarantine::{CONTROL_RECORDS_FILE, MISSING_RECORDS_FILE, OTHER_DISK_FILE};
 use crate::rebuild::{
     INTERIM_ENTRY_KEY, InterimState, MAX_MERGE_COUNT, UNEXAMINED_ENTRY_KEY, install_merged_index, merge_interim_index,
     plan_rebuild, read_interim_state, read_unexamined_state, remove_rebuild_files,
@@ -124,12 +124,10 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
         }
         result => result?,
     };
-    let mut was_opened =
-        directory.was_bound || read_generation(&config.directory).is_some() || records.segments.find_end_address()? > 0;
-    let disk_record = config.bundle_directory.as_deref().and_then(DiskRecord::read_file);
-    let follows_other_disk = disk_record.is_some_and(|record| record.has_opened_other(&directory.identity));
-    if let Some(record) = disk_record
-        && record.check_directory(&directory, was_opened || index_file.is_empty().is_ok_and(|is_empty| !is_empty))?
+    let mut was_opened = has_had_index(&config.directory, &records.segments)?;
+    let history = DiskHistory::read_for_store(config, &directory.identity);
+    if let Some(history) = &history
+        && history.check_directory(was_opened || index_file.is_empty().is_ok_and(|is_empty| !is_empty))?
         && !was_opened
     {
         (was_opened, directory.min_segment_count) = (true, 1);
@@ -200,9 +198,11 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
         }
         result => (result?, None),
     };
-    let Recovered { index, allocator, partials, retained, unreadable, missing_count, mut state, .. } = recovered;
-    if follows_other_disk && config.get_profile().is_archive {
-        state.entries.push((RESTORED_KEY.into(), Default::default()));
+    let Recovered { mut index, allocator, partials, retained, unreadable, missing_count, mut state, .. } = recovered;
+    // A repair takes no put, so it leaves the history to the next start.
+    let history = history.filter(|_| thoroughness == Thoroughness::Start);
+    if history.as_ref().is_some_and(DiskHistory::has_missed_start) {
+        directory.retry_with_reserved_space(|_| report_missed_start(&directory, &mut index, &mut state))?;
     }
     records.segments.finish_recovery();
     directory.quarantine.read_summary();
@@ -225,9 +225,7 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
     let (undecided, pending_removals) = Default::default();
     let committer = Committer { index, volume, partials: partial_extents, undecided, pending_removals, unmarked };
     committer.write_generation(&[], true);
-    if let Some(bundle_directory) = &config.bundle_directory {
-        DiskRecord::record_opening(bundle_directory, &committer.volume.directory.identity);
-    }
+    history.iter().for_each(DiskHistory::record_start);
     finish_rebuild(&config.directory)?;
     forget_freed_records(&config.directory)?;
     if interim.is_none() {
@@ -235,6 +233,17 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
     }
     committer.volume.directory.refill_reserved_space();
     Ok(RecoveredStore { committer, index_file, state, rebuild_cause, missing_count })
+}
+
+/// The warning and a station's loss are durable, because the next opening no longer finds that a start was missed.
+fn report_missed_start(directory: &Directory, index: &mut Index, state: &mut RestoredState) -> Result<()> {
+    tracing::error!(path = ?directory.path, "the previous start used another disk, or another copy of this directory");
+    directory.quarantine.write_marker(OTHER_DISK_FILE)?;
+    if directory.profile.is_archive && !state.entries.iter().any(|(key, _)| key == RESTORED_KEY) {
+        index.commit_change(Durability::Synced, |change| change.set_entry(RESTORED_KEY, Some(&[])))?;
+        state.entries.push((RESTORED_KEY.into(), Default::default()));
+    }
+    Ok(())
 }
 
 struct Recovered {

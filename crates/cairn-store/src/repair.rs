@@ -12,6 +12,7 @@ use rusqlite::Connection;
 use crate::binding::Binding;
 use crate::config::{Notice, StoreConfig};
 use crate::directory::{check_owner, read_generation};
+use crate::disk_record::check_earlier_use;
 use crate::error::{Result, StoreError};
 use crate::identity::{DirectoryLock, Identity};
 use crate::index::consistency::check_consistency;
@@ -36,8 +37,9 @@ pub struct RepairReport {
     pub damage: DamageReport,
 }
 
-/// Adds a problem for each identity file that is damaged, and refuses the directory of another node.
-fn check_identity(config: &StoreConfig, problems: &mut Vec<String>) -> Result<()> {
+/// Adds a problem for each identity file that is damaged, and refuses the directory of another node. Returns the identity
+/// if one of them is intact.
+fn check_identity(config: &StoreConfig, problems: &mut Vec<String>) -> Result<Option<Identity>> {
     match Identity::read(&config.directory) {
         Ok(identity) => {
             check_owner(config, &identity)?;
@@ -46,26 +48,26 @@ fn check_identity(config: &StoreConfig, problems: &mut Vec<String>) -> Result<()
                 let names = identity.list_differing_files(&config.directory);
                 problems.extend(names.into_iter().map(|name| format!("{name} is missing or damaged")));
             }
+            Ok(Some(identity))
         }
         Err(StoreError::IdentityDamaged { cause, .. }) => {
             problems.push(format!("store.json is damaged ({cause}), and has no intact copy"));
+            Ok(None)
         }
-        Err(error) => return Err(error),
+        Err(error) => Err(error),
     }
-    Ok(())
 }
 
 /// Reports the damage in a data directory, and changes no payload, index row or identity.
 pub fn check_directory(config: &StoreConfig) -> Result<RepairReport> {
     let _lock = DirectoryLock::acquire(&config.directory)?;
     let mut report = RepairReport::default();
-    check_identity(config, &mut report.problems)?;
+    let identity = check_identity(config, &mut report.problems)?;
     let records = Records::open_for_lookup(&config.directory).bypass_cache(u64::MAX);
     reload_index_files(&config.directory)?;
     let index_file = IndexFile::detect_format(&config.directory)?;
     if index_file.is_empty()? {
-        if read_generation(&config.directory).is_some() || records.segments.find_end_address().is_ok_and(|end| end > 0)
-        {
+        if check_earlier_use(config, identity.as_ref(), false)? {
             report.problems.push("the index is missing".into());
         }
         return Ok(report);

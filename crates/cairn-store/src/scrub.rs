@@ -93,8 +93,8 @@ impl DamageReport {
         }
         if self.quarantine.has_used_other_disk {
             warnings.push(
-                "this node has run on another disk, for example beneath the mount point; `cairn import` any observations \
-                 that are only there, then delete quarantine/other-disk-used"
+                "this node has run on another disk or copy of its data, as beneath a mount point or after the backup that \
+                 was restored; `cairn import` any observations that are only there, then delete quarantine/other-disk-used"
                     .into(),
             );
         }

@@ -23,6 +23,7 @@ pub fn check_bundle(directory: &Path) -> Result<()> {
     let mut store_config =
         StoreConfig::new(&config.data_directory, bundle.id, bundle.assembler.get_fleet(), config.storage_bytes);
     let hash = blake3::hash(&bundle.credentials.ca_certificate);
+    store_config.bundle_directory = Some(directory.into());
     store_config.owner_fleet = Some(OwnerFleet { hash, signer: bundle.keyring.clone() });
     let index = IndexView::open_own(&store_config)?;
     let archive_state = index.as_ref().map(IndexView::read_archive_state).transpose()?;

@@ -40,6 +40,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         assembler.take_changes();
     }
     let mut store_config = StoreConfig::new(directory, id, assembler.get_fleet(), config.storage_bytes);
+    store_config.bundle_directory = Some(arguments.bundle_directory);
     store_config.owner_fleet = Some(OwnerFleet { hash: blake3::hash(&credentials.ca_certificate), signer: keyring });
     let report = if arguments.check {
         check_directory(&store_config)?

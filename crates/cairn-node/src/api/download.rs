@@ -28,7 +28,7 @@ use super::Api;
 use super::connections::Connection;
 use super::extract::Segment;
 use super::metering::{HeldMemory, attach_guard};
-use super::observations::{build_not_held_error, confirm_absence, wait_for_packed_copy};
+use super::observations::{build_not_held_error, build_undecided_error, repeat_lookup};
 use super::openapi::Payload;
 use super::problem::{ApiError, ApiResult};
 use crate::{NodeError, NodeHandle};
@@ -84,18 +84,19 @@ pub async fn get_payload(
     let buffers = api.download_buffers.clone();
     let download = Arc::new(Download { node: api.node.clone(), connection, buffers, method, headers });
     let read_payload = move |store: &Store| store.read_first_intact(id, |reader| download.build_response(reader));
-    let mut result = api.node.run_on_store(read_payload.clone()).await?;
-    if matches!(result, Ok(None) | Err(StoreError::Corrupt(_)))
-        && !wait_for_packed_copy(&api.node, id).await?.is_empty()
-    {
-        result = api.node.run_on_store(read_payload).await?;
+    // A copy may arrive, or replace a corrupt one, after the first read.
+    for _ in 0..2 {
+        let error = match api.node.run_on_store(read_payload.clone()).await? {
+            Ok(Some(response)) => return Ok(response),
+            Ok(None) => build_not_held_error(id),
+            Err(error @ StoreError::Corrupt(_)) => error.into(),
+            Err(error) => return Err(error.into()),
+        };
+        if repeat_lookup(&api.node, id).await?.is_empty() {
+            return Err(error);
+        }
     }
-    match result {
-        Ok(Some(response)) => Ok(response),
-        Ok(None) => Err(build_not_held_error(&api.node, id).await),
-        Err(error @ StoreError::Corrupt(_)) => Err(confirm_absence(&api.node, id).await.err().unwrap_or(error.into())),
-        Err(error) => Err(error.into()),
-    }
+    Err(build_undecided_error(&api.node, id))
 }
 
 struct Download {

@@ -103,21 +103,19 @@ async fn find_envelope(node: &NodeHandle, id: ObservationId) -> ApiResult<(State
     for envelope in find_held_envelopes(node, id).await? {
         copies.push((convert_state(node.get_custody_state(envelope.alias()).await?), envelope));
     }
-    match copies.into_iter().max_by_key(|(state, _)| *state) {
-        Some(copy) => Ok(copy),
-        None => Err(build_not_held_error(node, id).await),
-    }
+    copies.into_iter().max_by_key(|(state, _)| *state).ok_or_else(|| build_not_held_error(id))
 }
 
-/// Returns the envelopes under which `id` is held, also by a packed copy that is replacing a damaged one.
+/// Returns the envelopes under which `id` is held, also by a packed copy that is replacing a damaged one, or none if it is
+/// certainly absent. Fails with status 503 if the node cannot tell.
 pub async fn find_held_envelopes(node: &NodeHandle, id: ObservationId) -> ApiResult<Vec<Envelope>> {
     let envelopes = node.run_on_store(move |store| store.find_envelopes(id)).await??;
-    if envelopes.is_empty() { wait_for_packed_copy(node, id).await } else { Ok(envelopes) }
+    if envelopes.is_empty() { repeat_lookup(node, id).await } else { Ok(envelopes) }
 }
 
 /// Returns the envelopes of `id` once it is held again, or none if no copy was removed within [`PACK_CHECK_TIMEOUT`].
 /// The removal of a damaged copy makes the packs with its other copies due for a check, which indexes one.
-pub async fn wait_for_packed_copy(node: &NodeHandle, id: ObservationId) -> ApiResult<Vec<Envelope>> {
+async fn wait_for_packed_copy(node: &NodeHandle, id: ObservationId) -> ApiResult<Vec<Envelope>> {
     while node.store().find_quarantine_time(id).is_some_and(|time| time.elapsed() < PACK_CHECK_TIMEOUT) {
         // One commit ends a check and indexes its records, so the checks are read first.
         let read_state = move |store: &Store| {
@@ -141,20 +139,26 @@ fn convert_state(state: CustodyState) -> State {
     }
 }
 
-/// Fails with status 503 if the index may only lack the row of `id`, which a request has not found.
-pub async fn confirm_absence(node: &NodeHandle, id: ObservationId) -> ApiResult<()> {
-    if node.run_on_store(move |store| store.is_certainly_absent(id)).await?? {
-        return Ok(());
+/// As [`find_held_envelopes`], for an `id` that a request has just failed to find or read.
+pub async fn repeat_lookup(node: &NodeHandle, id: ObservationId) -> ApiResult<Vec<Envelope>> {
+    let envelopes = wait_for_packed_copy(node, id).await?;
+    if !envelopes.is_empty() || node.run_on_store(move |store| store.is_certainly_absent(id)).await?? {
+        return Ok(envelopes);
     }
-    let activity = if node.store().is_rebuilding() { "rebuilding its index" } else { "still indexing records" };
-    let detail = format!("this node is {activity}, and cannot tell whether it holds id {id}; retry, or ask another");
-    Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, detail))
+    // It may have arrived since the first lookup.
+    let envelopes = node.run_on_store(move |store| store.find_envelopes(id)).await??;
+    if envelopes.is_empty() { Err(build_undecided_error(node, id)) } else { Ok(envelopes) }
 }
 
-/// Returns status 404 for an `id` that was not found, unless [`confirm_absence`] fails.
-pub async fn build_not_held_error(node: &NodeHandle, id: ObservationId) -> ApiError {
-    confirm_absence(node, id).await.err().unwrap_or_else(|| {
-        ApiError::new(StatusCode::NOT_FOUND, format!("id {id} is not held here; another node may hold it"))
-            .with_field("id", Some(id.to_string()))
-    })
+/// Returns status 503, for an `id` whose row the index may only lack.
+pub fn build_undecided_error(node: &NodeHandle, id: ObservationId) -> ApiError {
+    let activity = if node.store().is_rebuilding() { "rebuilding its index" } else { "still indexing records" };
+    let detail = format!("this node is {activity}, and cannot tell whether it holds id {id}; retry, or ask another");
+    ApiError::new(StatusCode::SERVICE_UNAVAILABLE, detail)
+}
+
+/// Returns status 404, for an `id` that is certainly absent.
+pub fn build_not_held_error(id: ObservationId) -> ApiError {
+    ApiError::new(StatusCode::NOT_FOUND, format!("id {id} is not held here; another node may hold it"))
+        .with_field("id", Some(id.to_string()))
 }

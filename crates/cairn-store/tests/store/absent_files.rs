@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 
 use cairn_model::storage::Transaction;
 use cairn_model::transfer::TransferClass;
-use cairn_store::{DurableStep, Extracted, Extraction, Notice, Store, repair_directory};
+use cairn_store::{DurableStep, Extracted, Extraction, IndexView, Notice, Store, check_directory, repair_directory};
 
 use crate::recovery::*;
 use crate::support::*;
@@ -123,6 +123,7 @@ fn a_directory_that_has_lost_all_its_data_reports_that_if_its_owner_file_or_its_
         if !has_bundle {
             fs::write(disk.path().join("owner.json"), "").unwrap();
         }
+        assert_eq!(check_directory(&disk.config).unwrap().problems, ["the index is missing"]);
         assert!(has_missing_records_warning(&disk), "has_bundle: {has_bundle}");
         put_sample(&disk.open_store(), &create_sample(1)).unwrap();
         fs::rename(&moved_path, &path).unwrap();
@@ -143,8 +144,16 @@ fn the_store_beneath_a_mount_point_is_refused_if_it_is_unused_and_reported_other
         if is_hidden_store_used {
             assert!(has_warning(&hidden));
         } else {
-            let message = Store::open(&hidden.config).err().expect("a refusal").to_string();
-            assert!(message.contains("names another disk"), "{message}");
+            let config = &hidden.config;
+            let errors = [
+                repair_directory(config, false).err(),
+                check_directory(config).err(),
+                IndexView::open_own(config).err(),
+                Store::open(config).err(),
+            ];
+            for message in errors.map(|error| error.expect("a refusal").to_string()) {
+                assert!(message.contains("names another disk"), "{message}");
+            }
         }
         assert_eq!(has_warning(&mounted), is_hidden_store_used);
     }
@@ -366,5 +375,45 @@ fn a_station_that_returns_to_an_earlier_disk_learns_of_its_loss_once() {
         |disk: &Disk| disk.restore_store().1.entries.iter().any(|it| it.0 == cairn_model::storage::RESTORED_KEY);
     assert!(!has_loss(&earlier));
     cairn_store::record_new_disk(bundle.path(), later.path()).unwrap();
-    assert_eq!([&later, &earlier, &earlier].map(has_loss), [false, true, false]);
+    // One start may open the store repeatedly, or crash before its state machine has taken the entry.
+    assert_eq!([&later, &earlier, &earlier].map(has_loss), [false, true, true]);
+    let transaction =
+        Transaction { entries: vec![(cairn_model::storage::RESTORED_KEY.into(), None)], ..Default::default() };
+    commit_transaction(&earlier.open_store(), transaction).unwrap();
+    assert!(!has_loss(&earlier));
+}
+
+fn has_other_disk_warning(disk: &Disk) -> bool {
+    disk.open_store().read_damage_report().unwrap().quarantine.has_used_other_disk
+}
+
+#[test]
+fn each_copy_of_a_store_warns_once_if_the_previous_start_used_the_other() {
+    let (mut original, mut copy, bundle) = (Disk::new(ROBOT), Disk::new(ROBOT), tempfile::tempdir().unwrap());
+    [&mut original, &mut copy].into_iter().for_each(|it| it.config.bundle_directory = Some(bundle.path().into()));
+    assert!(!has_other_disk_warning(&original));
+    let record_path = bundle.path().join("disk.json");
+    let early_record = fs::read(&record_path).unwrap();
+    copy_directory(original.path(), copy.path());
+    assert_eq!([&copy, &copy].map(has_other_disk_warning), [false; 2]);
+    for disk in [&original, &copy, &original] {
+        repair_directory(&disk.config, true).unwrap();
+        assert!(has_other_disk_warning(disk));
+        fs::remove_file(disk.path().join("quarantine/other-disk-used")).unwrap();
+        assert!(!has_other_disk_warning(disk));
+    }
+    fs::write(record_path, early_record).unwrap();
+    assert!(!has_other_disk_warning(&original), "the bundle alone was restored");
+}
+
+#[test]
+fn a_new_disk_replaces_the_one_that_a_read_only_bundle_names() {
+    let (mut old, mut new, bundle) = (Disk::new(ROBOT), Disk::new(ROBOT), tempfile::tempdir().unwrap());
+    [&mut old, &mut new].into_iter().for_each(|it| it.config.bundle_directory = Some(bundle.path().into()));
+    drop(old.open_store());
+    // Unlike permissions, a directory at the temporary path also stops root's writes.
+    fs::create_dir(bundle.path().join("disk.tmp")).unwrap();
+    cairn_store::record_new_disk(bundle.path(), new.path()).unwrap();
+    IndexView::open_own(&new.config).unwrap();
+    assert_eq!([&new; 3].map(has_other_disk_warning), [false; 3]);
 }

@@ -37,11 +37,13 @@ impl ClusterNode {
         result.with_context(|| format!("cannot save snapshot {snapshot_name:?} of node {:?}", self.get_name()))
     }
 
-    /// Kills the node and replaces its data with the snapshot.
+    /// Kills the node and replaces its data with the snapshot. As when a whole machine is restored, no file reveals that.
     pub fn restore_snapshot(&self, snapshot_name: &str) -> Result<()> {
         let snapshot_directory = self.get_snapshot_directory(snapshot_name);
         ensure!(snapshot_directory.exists(), "node {:?} has no snapshot {snapshot_name:?}", self.get_name());
         self.remove_data()?;
+        fs::remove_file(self.get_bundle_directory().join("disk.json"))
+            .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
         copy_directory(&snapshot_directory, self.get_data_directory())
     }
 

@@ -3,10 +3,12 @@
 use std::collections::HashSet;
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use cairn_client::{Client, Feature, Footprint, Header, ListParameters, Page, Properties, Timestamp};
+use cairn_model::observation::ObservationId;
 use cairn_node::config::Scope;
 use futures_util::{StreamExt, TryStreamExt};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -20,6 +22,8 @@ use crate::signals::run_until_signal;
 
 const PAGE_SIZE: usize = 1000;
 const CONCURRENT_DOWNLOAD_COUNT: usize = 8;
+/// More successive downloads with status 503 show an outage, in which the retries of each further one would take seconds.
+const MAX_UNAVAILABLE_COUNT: usize = 64;
 const CSV_HEADER: &str = "id,source,captured_at,kind,lat,lon,radius_m,importance,media_type,size_bytes,payload_hash,\
     retracted,properties,payload_path,footprint,width_m,supersedes,superseded_by,has_unknown_corrections,is_unconfirmed\n";
 
@@ -111,7 +115,7 @@ struct HeaderColumns {
 struct Summary {
     row_count: usize,
     /// The rows without a payload.
-    missing_payload_ids: HashSet<String>,
+    missing_payload_count: usize,
     resume_cursor: ExportCursor,
     /// Whether any page was partial.
     is_partial: bool,
@@ -142,7 +146,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
             }
         }
     };
-    let Summary { row_count, missing_payload_ids, resume_cursor, is_partial, missing_count } = summary;
+    let Summary { row_count, missing_payload_count, resume_cursor, is_partial, missing_count } = summary;
     if is_partial {
         eprintln!(
             "warning: the export is partial: the node is catching up or cannot read a header, and lacks at least \
@@ -152,7 +156,6 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         eprintln!("{missing_count} observations at other stations have not yet reached this one.");
     }
     eprintln!("Exported {row_count} observations. To export later arrivals, pass --cursor {resume_cursor}");
-    let missing_payload_count = missing_payload_ids.len();
     ensure!(
         missing_payload_count == 0,
         "the node no longer holds or cannot read {missing_payload_count} of the payloads, whose rows have no payload_path"
@@ -198,12 +201,20 @@ async fn export_observations(
     let mut buffer = Vec::from(if format == Format::Csv { CSV_HEADER } else { "" });
     #[cfg(feature = "archive")]
     let mut parquet = super::export_parquet::ParquetEncoder::new()?;
-    let mut write_page = async |page: Page, summary: &mut Summary| {
-        let rows = build_rows(client, page, arguments.payload_directory.as_deref(), &bar).await?;
+    // A repaired payload arrives again, and the two listings below can overlap.
+    let mut written_prefixes = HashSet::<[u8; 16]>::new();
+    let unavailable_count = AtomicUsize::new(0);
+    let mut write_page = async |mut page: Page, summary: &mut Summary| {
+        for feature in std::mem::take(&mut page.features) {
+            let id: ObservationId = feature.id.parse()?;
+            if written_prefixes.insert(*id.0.first_chunk().expect("an id has at least 16 bytes")) {
+                page.features.push(feature);
+            }
+        }
+        let rows = build_rows(client, page, arguments.payload_directory.as_deref(), &unavailable_count, &bar).await?;
         summary.row_count += rows.len();
         if arguments.payload_directory.is_some() {
-            let missing = rows.iter().filter(|row| row.properties.payload_path.is_none());
-            summary.missing_payload_ids.extend(missing.map(|row| row.id.clone()));
+            summary.missing_payload_count += rows.iter().filter(|row| row.properties.payload_path.is_none()).count();
         }
         match format {
             Format::Csv => encode_csv(&rows, &mut buffer)?,
@@ -217,20 +228,11 @@ async fn export_observations(
         anyhow::Ok(())
     };
     // The listing from the cursor comes last, so that its own cursor is after every row of both.
-    let mut deferred_ids = HashSet::new();
     if let Some(deferred) = arguments.cursor.as_ref().and_then(|cursor| cursor.find_deferred_interval(interval)) {
         let parameters = ListParameters { datetime: deferred.format_parameter(), cursor: None, ..parameters.clone() };
-        visit_pages(client, parameters, &mut summary, async |page, summary| {
-            deferred_ids.extend(page.features.iter().map(|feature| feature.id.clone()));
-            write_page(page, summary).await
-        })
-        .await?;
+        visit_pages(client, parameters, &mut summary, &mut write_page).await?;
     }
-    let listing_cursor = visit_pages(client, parameters, &mut summary, async |mut page, summary| {
-        page.features.retain(|feature| !deferred_ids.contains(&feature.id));
-        write_page(page, summary).await
-    })
-    .await?;
+    let listing_cursor = visit_pages(client, parameters, &mut summary, &mut write_page).await?;
     summary.resume_cursor = ExportCursor { listing_cursor, until: interval.until };
     #[cfg(feature = "archive")]
     if format == Format::Geoparquet {
@@ -257,16 +259,17 @@ async fn visit_pages(
     let mut request = request_page(parameters.cursor.clone(), partial);
     loop {
         let (cursor, response) = request;
-        let mut page = match response.await? {
-            // The download of a corrupt payload makes a station catch up. The status is 1 by then, so the export goes on.
-            Err(error) if error.get_status() == Some(503) && !summary.missing_payload_ids.is_empty() => {
-                partial = Some(true);
+        let page = match response.await? {
+            // The download of a corrupt payload makes a station catch up until it has another copy. If that download has
+            // failed, the status is 1 in any case, so the export goes on with partial pages.
+            Err(error) if error.get_status() == Some(503) && summary.row_count > 0 => {
+                if summary.missing_payload_count > 0 {
+                    partial = Some(true);
+                }
                 request_page(cursor, partial).1.await??
             }
             result => result?,
         };
-        // A repaired payload arrives again.
-        page.features.retain(|feature| !summary.missing_payload_ids.contains(&feature.id));
         let next_request = page.next_cursor.clone().map(|cursor| request_page(Some(cursor), partial));
         let resume_cursor = page.resume_cursor.clone();
         summary.is_partial |= page.partial;
@@ -325,12 +328,13 @@ async fn build_rows(
     client: &Client,
     page: Page,
     payload_directory: Option<&Path>,
+    unavailable_count: &AtomicUsize,
     bar: &ProgressBar,
 ) -> Result<Vec<Feature<Row>>> {
     let Page { features, retracted_ids, unconfirmed_ids, superseded_by, ids_with_unknown_corrections, .. } = page;
     let build_row = async |Feature { r#type, id, geometry, properties: header }| {
         let payload_path = match payload_directory {
-            Some(directory) => download_payload(client, &header, directory).await?,
+            Some(directory) => download_payload(client, &header, directory, unavailable_count).await?,
             None => None,
         };
         bar.inc(1);
@@ -346,10 +350,15 @@ async fn build_rows(
 }
 
 /// Returns the path below `directory`, or `None` if the node has evicted or quarantined the payload since listing it,
-/// or its disk cannot read it.
-async fn download_payload(client: &Client, header: &Header, directory: &Path) -> Result<Option<String>> {
+/// or cannot read it. `unavailable_count` counts the downloads with status 503 since the last successful one.
+async fn download_payload(
+    client: &Client,
+    header: &Header,
+    directory: &Path,
+    unavailable_count: &AtomicUsize,
+) -> Result<Option<String>> {
     // Parsing keeps a faulty node from choosing the path.
-    let id = header.id.parse::<cairn_model::observation::ObservationId>()?.to_string();
+    let id = header.id.parse::<ObservationId>()?.to_string();
     let relative_path = format!("{}/{id}", &id[..2]);
     let path = directory.join(&relative_path);
     if tokio::fs::read(&path).await.is_ok_and(|payload| *blake3::hash(&payload).to_hex() == header.payload_hash) {
@@ -358,12 +367,19 @@ async fn download_payload(client: &Client, header: &Header, directory: &Path) ->
         return Ok(Some(relative_path));
     }
     let payload = match client.get_payload(header).await {
-        Err(error) if matches!(error.get_status(), Some(404 | 500)) => {
+        Err(error) if matches!(error.get_status(), Some(404 | 500 | 503)) => {
+            if error.get_status() == Some(503)
+                && unavailable_count.fetch_add(1, Ordering::Relaxed) >= MAX_UNAVAILABLE_COUNT
+            {
+                return Err(error)
+                    .context(format!("more than {MAX_UNAVAILABLE_COUNT} successive payloads are unavailable"));
+            }
             eprintln!("warning: cannot download payload {id}: {error}");
             return Ok(None);
         }
         result => result?,
     };
+    unavailable_count.store(0, Ordering::Relaxed);
     let write_payload = move || {
         let subdirectory = path.with_file_name("");
         std::fs::create_dir_all(&subdirectory).with_context(|| format!("cannot create {}", subdirectory.display()))?;

@@ -260,7 +260,7 @@ async fn a_put_that_is_repeated_after_its_eviction_counts_once() {
         fleet.wait_until_drained().await;
     }
     station.wait_for_status("has caught up", |status| !status.catching_up).await;
-    assert_eq!(station.wait_for_listing().await.len(), 2);
+    assert_eq!(station.list_ids().await.unwrap().len(), 2);
     assert_eq!(station.get_status().await.observation_count, 2, "the repeat counts as another observation");
     let nodes = station.get_client().get_fleet().await.unwrap().nodes;
     assert_eq!(nodes[station.get_id().index()].health.as_ref().unwrap().observation_count, 2);

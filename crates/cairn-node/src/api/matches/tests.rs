@@ -77,7 +77,7 @@ fn draw_query(history: &mut History) -> Query {
     let kind_count = rng.random_range(1..3);
     Query {
         kinds: rng.random_ratio(1, 2).then(|| kinds.sample(rng, kind_count)),
-        since: rng.random_ratio(1, 3).then(|| (NOW - rng.random_range(0..history.span_ms)) / 1000 * 1000 + 1),
+        since: rng.random_ratio(1, 3).then(|| NOW - rng.random_range(0..history.span_ms)),
         limit: Some(*[0, 1, 2, 5, 20, 20, 20, 100, MAX_FEATURE_COUNT].choose(rng).unwrap()),
         max_bytes: rng.random_ratio(1, 5).then(|| 1 << rng.random_range(3..16)),
         selection: if rng.random_ratio(1, 5) { Selection::All } else { Selection::Best },

@@ -149,7 +149,7 @@ pub async fn list_items(
 pub async fn get_item(api: Api, origin: Origin, Segment((kind, id)): Segment<(String, String)>) -> ApiResult<Response> {
     let id = id.parse().map_err(|error| ApiError::new(StatusCode::NOT_FOUND, error))?;
     let envelopes = find_held_envelopes(&api.node, id).await?;
-    let Some(envelope) = envelopes.first() else { return Err(build_not_held_error(&api.node, id).await) };
+    let envelope = envelopes.first().ok_or_else(|| build_not_held_error(id))?;
     if envelope.header().metadata.kind != kind {
         let detail = format!("id {id} is not of kind {kind:?}");
         return Err(ApiError::new(StatusCode::NOT_FOUND, detail).with_field("id", Some(id.to_string())));
