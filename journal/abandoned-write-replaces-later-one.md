@@ -25,4 +25,4 @@ or a client whose timeout is shorter than the validation would build an endless 
 **Cost.** A write waits for the running one of the same resource, its sync included. On a loaded machine (real processes, three alternating runs), eight concurrent writers of the position
 fell from 508 to 590 writes a second to 138 to 154, because they no longer share syncs. One writer is unchanged: 98 to 124 before, and 105 to 126 after.
 A half-closing client gets 409 if another connection writes that resource at the same time.
-A proxy that delivers an abandoned request later, and keeps its connection open, still defeats this: the node cannot tell that from a new request.
+A proxy that delivers an abandoned request later, and keeps its connection open, defeats this, and so does a retransmission: those need [a number from the client](retransmitted-write-replaces-later-one.md).

@@ -119,6 +119,14 @@ def test_a_cursor_finds_the_captures_after_the_earlier_until(endpoints: dict[str
     assert export_ids("--until", "2027-06-29") == set()
     assert export_ids() == {ids[3]}
     assert export_ids() == set()
+    # The bound moves back twice, and then forward.
+    first_ids = [put_observation(age_days) for age_days in (4.1, 3.1, 2.1, 1.1)]
+    assert export_ids("--until", (START - timedelta(days=2)).isoformat()) == set(first_ids[:3])
+    second_ids = [put_observation(age_days) for age_days in (4.2, 3.2, 2.2, 1.2)]
+    assert export_ids("--until", (START - timedelta(days=4)).isoformat()) == {second_ids[0]}
+    assert export_ids("--until", (START - timedelta(days=3)).isoformat()) == {second_ids[1]}
+    assert export_ids() == {first_ids[3], *second_ids[2:]}
+    assert export_ids() == set()
 
 
 def test_a_corrupt_payload_leaves_no_export(station: Endpoint, tmp_path: Path) -> None:

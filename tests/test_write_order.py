@@ -2,12 +2,15 @@
 
 import json
 import socket
+import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from typing import Any
 
 import httpx
 import pytest
+from cairn_client import Client, TransportError
 
 from support import TIMEOUT_S, Endpoint
 
@@ -62,3 +65,53 @@ def test_an_abandoned_write_is_refused_after_a_later_one(
         finally:
             client.delete(PATH)
             client.delete(BUDGET_PATH)
+
+
+@pytest.mark.parametrize(
+    "has_sequence",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="nothing dates an unnumbered write"),
+        ),
+    ],
+)
+def test_a_delayed_write_on_an_open_connection_is_refused(endpoints: dict[str, Endpoint], has_sequence: bool) -> None:
+    robot = endpoints["offline"]
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor(1) as executor:
+        listener.settimeout(TIMEOUT_S)
+        with Client(f"http://127.0.0.1:{listener.getsockname()[1]}", robot.token, retry_count=0) as delayed_client:
+            result = executor.submit(delayed_client.put_download_budget, bytes_per_day=1)
+            with listener.accept()[0] as connection:
+                request = b""
+                while not request.endswith(b"}"):
+                    request += connection.recv(4096)
+            with pytest.raises(TransportError):
+                result.result()
+    if not has_sequence:
+        request = request.replace(b"cairn-write-sequence", b"x-unused")
+    with robot.create_client() as client:
+        try:
+            client.put_download_budget(bytes_per_day=2)
+            with open_connection(robot) as connection:
+                connection.sendall(request)
+                assert connection.recv(4096).split()[1] == b"409"
+            assert client.get_download_budget().bytes_per_day == 2
+        finally:
+            client.delete_download_budget()
+
+
+def test_concurrent_writes_succeed_after_any_number(endpoints: dict[str, Endpoint]) -> None:
+    robot = endpoints["offline"]
+    # The clock of this writer is an hour ahead.
+    headers = robot.get_headers() | {"Cairn-Write-Sequence": str(int((time.time() + 3600) * 1e6))}
+    httpx.delete(robot.url + BUDGET_PATH, headers=headers, timeout=TIMEOUT_S).raise_for_status()
+    with Client(robot.url, robot.token, retry_count=0) as client, ThreadPoolExecutor(8) as executor:
+        try:
+            assert (
+                len(list(executor.map(lambda limit: client.put_download_budget(bytes_per_day=limit), range(1, 41))))
+                == 40
+            )
+        finally:
+            client.delete_download_budget()

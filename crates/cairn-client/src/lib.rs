@@ -7,6 +7,7 @@ mod error;
 mod limits;
 mod time;
 mod transport;
+mod write_sequence;
 mod types {
     pub mod budget;
     pub mod entries;
@@ -31,3 +32,4 @@ pub use types::observation::*;
 pub use types::properties::Properties;
 pub use types::query::*;
 pub use types::status::*;
+pub use write_sequence::WRITE_SEQUENCE_HEADER;

@@ -14,6 +14,9 @@ use reqwest::{Body, Method, Request, Response, StatusCode};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::write_sequence::{
+    MAX_NUMBERED_ATTEMPT_COUNT, WRITE_SEQUENCE_HEADER, generate_sequence, parse_refused_sequence,
+};
 use crate::{Error, Problem};
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -66,7 +69,7 @@ impl Transport {
         let mut remaining_count = self.retry_count;
         loop {
             let copy = request.try_clone().expect("request bodies are in memory");
-            let Failure { error, retry_after } = match self.send_once(copy, payload.clone(), probe_count).await {
+            let Failure { error, retry_after } = match self.send_in_order(copy, payload.clone(), probe_count).await {
                 Ok(response) => return Ok(response),
                 Err(failure) => failure,
             };
@@ -80,6 +83,27 @@ impl Transport {
             backoff = MAX_RETRY_DELAY.min(2 * backoff);
             remaining_count -= 1;
         }
+    }
+
+    /// As [`Self::send_once`]. A PUT or DELETE gets a number, and is repeated at once if the node refuses that.
+    async fn send_in_order(
+        &self,
+        request: Request,
+        payload: Option<Bytes>,
+        probe_count: usize,
+    ) -> Result<(StatusCode, Bytes), Failure> {
+        let is_ordered = matches!(*request.method(), Method::PUT | Method::DELETE);
+        let mut refused_sequence = 0;
+        for _ in 0..if is_ordered { MAX_NUMBERED_ATTEMPT_COUNT } else { 0 } {
+            let mut copy = request.try_clone().expect("request bodies are in memory");
+            copy.headers_mut().insert(WRITE_SEQUENCE_HEADER, generate_sequence(refused_sequence).into());
+            let result = self.send_once(copy, payload.clone(), probe_count).await;
+            match result.as_ref().err().and_then(|failure| parse_refused_sequence(&failure.error)) {
+                Some(sequence) => refused_sequence = sequence,
+                None => return result,
+            }
+        }
+        self.send_once(request, payload, probe_count).await
     }
 
     async fn send_once(

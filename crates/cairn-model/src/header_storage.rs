@@ -79,8 +79,15 @@ pub enum HeaderWrite {
     /// Changes nothing, and describes the payloads among `aliases` that an archive has removed as corrupt.
     LocateLosses { aliases: AliasSet },
     /// Deletes whole blocks and the single headers in `pruned`, and replaces the marks and the opaque state. With a header,
-    /// `pruned` has all others of its block, kind and zone.
-    Update { deletions: Vec<BlockKey>, pruned: Vec<AliasWord>, marks: CompletenessMarks, state: Bytes },
+    /// `pruned` has all others of its block, kind and zone. `pending` is the station's list in `state`, which the store also
+    /// records for [`RestoredHeaders::lacking`].
+    Update {
+        deletions: Vec<BlockKey>,
+        pruned: Vec<AliasWord>,
+        marks: CompletenessMarks,
+        state: Bytes,
+        pending: Vec<PendingHeaders>,
+    },
 }
 
 /// The result of a successful [`HeaderWrite`].
@@ -129,7 +136,7 @@ pub struct RestoredHeaders {
     pub blocks: Vec<(BlockKey, HeaderBlock)>,
     pub marks: CompletenessMarks,
     pub state: Bytes,
-    /// On a station: what it has received as a header or lost as a payload, and is neither in `blocks` nor held. This
-    /// outlasts the index.
+    /// On a station: what it has received as a header, listed as pending or lost as a payload, and is neither in `blocks`
+    /// nor held. This outlasts the index.
     pub lacking: Vec<PendingHeaders>,
 }

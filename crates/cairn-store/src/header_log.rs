@@ -1,5 +1,6 @@
-//! A station's record, outside its index, of what it knows of and may not hold: the headers that it has received, and the
-//! payloads that it has removed as corrupt. No segment has either, so a station that loses its index learns its gaps here.
+//! A station's record, outside its index, of what it knows of and may not hold: the headers that it has received, those
+//! that satellites and other stations have reported, and the payloads that it has removed as corrupt. No segment has these, so
+//! a station that loses its index learns its gaps here.
 //!
 //! The file is a sequence of frames: a length (4 bytes), an XXH3 checksum (8), and a [`PendingHeaders`] for one block.
 //! An append is not synced, like a write to the table of headers. A compaction removes the payloads that are held.
@@ -31,6 +32,8 @@ const HEADER_LOG_FILE: &str = "pending-headers";
 const MIN_APPENDED_BYTES: usize = 64 << 10;
 /// Exceeds the body of any frame, and bounds the search for the next frame after a damaged one.
 const MAX_FRAME_BYTES: usize = 16 << 10;
+/// Each block of a merged entry repeats its extent. Above this count of zones, only the bounds describe its ground.
+const MAX_REPEATED_ZONE_COUNT: usize = 64;
 
 /// Some members of one block.
 #[derive(Clone)]
@@ -131,6 +134,26 @@ impl HeaderLog {
         if !bytes.is_empty() && append_bytes().is_err() {
             state.is_file_outdated = true;
         }
+    }
+
+    /// Appends the members of `list` that the log lacks, with one frame for each block.
+    pub fn append_pending(&self, list: &[PendingHeaders]) {
+        let (state, mut blocks) = (self.state.lock(), Vec::new());
+        for pending in list {
+            let mut extent = pending.extent.clone();
+            if extent.zones.len() > MAX_REPEATED_ZONE_COUNT && extent.bounds.is_some() {
+                extent.zones = vec![Zone::GLOBAL.0];
+            }
+            for (stream, sequences) in pending.aliases.to_set().unwrap_or_default().iter_streams() {
+                for (index, bits) in sequences.iter_words() {
+                    let key = BlockKey { stream, index };
+                    let bits = bits & !state.blocks.get(&key).map_or(0, |block| block.bits);
+                    blocks.extend((bits != 0).then(|| LoggedBlock { key, bits, extent: extent.clone() }));
+                }
+            }
+        }
+        drop(state);
+        self.append_blocks(blocks);
     }
 
     /// Returns the logged members that `select_bits` returns for their blocks.

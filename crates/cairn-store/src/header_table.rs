@@ -216,7 +216,8 @@ impl Store {
                 })?;
             }
             HeaderWrite::ListHeld { aliases } => insertion.result.listed = self.filter_held(&aliases)?,
-            HeaderWrite::Update { deletions, pruned, marks, state } => {
+            HeaderWrite::Update { deletions, pruned, marks, state, pending } => {
+                self.volume().header_log.as_ref().inspect(|log| log.append_pending(&pending));
                 return Ok((HeaderChange::Update { deletions, pruned, marks, state }, WrittenHeaders::default()));
             }
         }

@@ -20,6 +20,7 @@ from pydantic import BaseModel, ValidationError
 
 from . import models
 from .errors import ApiError, CairnError, NotFoundError, PayloadMismatchError, StorageFullError, TransportError
+from .write_sequence import MAX_NUMBERED_ATTEMPT_COUNT, SEQUENCE_GENERATOR, WRITE_SEQUENCE_HEADER
 
 FIRST_RETRY_DELAY_S = 0.1
 MAX_RETRY_DELAY_S = 5.0
@@ -380,7 +381,7 @@ class Client:
         retry_deadline_s = math.inf
         for _ in range(self._retry_count):
             try:
-                return self._send_once(request, deadline_s)
+                return self._send_in_order(request, deadline_s)
             except (ApiError, TransportError) as error:
                 is_transient = isinstance(error, TransportError) or error.status in TRANSIENT_STATUSES
                 retry_after_s = error.retry_after_s if isinstance(error, ApiError) else 0
@@ -392,6 +393,20 @@ class Client:
                     raise
             time.sleep(delay_s)
             backoff_s = min(2 * backoff_s, MAX_RETRY_DELAY_S)
+        return self._send_in_order(request, deadline_s)
+
+    def _send_in_order(self, request: httpx.Request, deadline_s: float) -> httpx.Response:
+        """As `_send_once`. A PUT or DELETE gets a number, and is repeated at once if the node refuses that."""
+        refused_sequence = 0
+        for _ in range(MAX_NUMBERED_ATTEMPT_COUNT if request.method in ("PUT", "DELETE") else 0):
+            request.headers[WRITE_SEQUENCE_HEADER] = str(SEQUENCE_GENERATOR.generate_sequence(refused_sequence))
+            try:
+                return self._send_once(request, deadline_s)
+            except ApiError as error:
+                if (error.status, error.field) != (HTTPStatus.CONFLICT, WRITE_SEQUENCE_HEADER) or error.value is None:
+                    raise
+                refused_sequence = int(error.value)
+        request.headers.pop(WRITE_SEQUENCE_HEADER, None)
         return self._send_once(request, deadline_s)
 
     def _send_before(self, request: httpx.Request, deadline_s: float) -> httpx.Response:

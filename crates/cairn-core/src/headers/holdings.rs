@@ -124,10 +124,11 @@ impl HeaderExchange {
     }
 
     /// Removes the aliases that are in the table, that it has [trimmed](super::trimmed), that are [gaps](super::pending)
-    /// of their own zones, or whose summaries it has deleted.
+    /// of their own zones, or whose summaries it has deleted. Retracted gaps count too: another station may list one in
+    /// an entry that is only partly retracted.
     pub fn remove_known(&self, aliases: &mut AliasSet) {
         if !aliases.is_empty() {
-            *aliases = aliases.difference(self.table.index().known()).difference(self.table.pending().listed());
+            *aliases = aliases.difference(self.table.index().known()).difference(self.table.pending().aliases());
             aliases.remove_all(self.table.trimmed().aliases());
             aliases.remove_all(&self.table.comparison().deleted_summaries);
         }

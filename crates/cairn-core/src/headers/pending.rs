@@ -4,10 +4,10 @@
 //!
 //! Stations publish their lists to each other, so a list outlasts the disk of any one. An unretracted, listed header that
 //! the table lacks is a *gap*: the station requests it at any age, and claims no history for its ground. An alias leaves
-//! the list only when the station holds its payload.
+//! the list only when the station holds its payload, and no copy of its header is outstanding.
 //!
 //! *Old* means past half of the retention. A gap ends when the header arrives from any
-//! peer, within 30 s of its payload's arrival, or when `cairn fleet retract --source` covers the whole period. A
+//! peer, within 30 s of the copy from its payload, or when `cairn fleet retract --source` covers the whole period. A
 //! summary names up to 512 KiB of a list. The ground of the unretracted rest is a gap on every other station.
 
 use std::collections::BTreeMap;
@@ -136,6 +136,8 @@ pub struct PendingList {
     is_renumbered: bool,
     /// What each other station has published.
     station_lists: BTreeMap<NodeId, Vec<PendingHeaders>>,
+    /// The aliases of all `entries`.
+    aliases: AliasSet,
     /// The aliases of the unretracted `entries`.
     listed: AliasSet,
     published: Vec<PendingHeaders>,
@@ -153,6 +155,11 @@ impl PendingList {
 
     pub fn to_encoded(&self) -> Vec<PendingHeaders> {
         self.entries.iter().map(Entry::to_encoded).collect()
+    }
+
+    /// As [`Self::listed`], with the retracted ones.
+    pub fn aliases(&self) -> &AliasSet {
+        &self.aliases
     }
 
     pub fn listed(&self) -> &AliasSet {
@@ -186,18 +193,13 @@ impl PendingList {
         &self.gaps
     }
 
-    /// Derives `listed` and `published` from the entries.
+    /// Derives `aliases`, `listed` and `published` from the entries.
     pub fn apply_rules(&mut self, rules: &HeaderRules) {
-        self.listed = AliasSet::new();
+        (self.aliases, self.listed) = Default::default();
+        self.entries.iter().for_each(|entry| self.aliases.insert_all(&entry.aliases));
         let unretracted = self.entries.iter().filter(|entry| !is_retracted(&entry.extent, rules));
         unretracted.for_each(|entry| self.listed.insert_all(&entry.aliases));
         self.published = build_published(&self.entries, rules);
-    }
-
-    fn collect_aliases(&self) -> AliasSet {
-        let mut aliases = AliasSet::new();
-        self.entries.iter().for_each(|entry| aliases.insert_all(&entry.aliases));
-        aliases
     }
 
     /// Lists the headers of `block` whose payloads the next check does not find.
@@ -221,9 +223,8 @@ impl PendingList {
     /// Lists the headers of `list` that are not in `excluded`, unless the next check finds their payloads. They count for
     /// the next [`Self::update_gaps`].
     pub fn add_entries(&mut self, list: &[PendingHeaders], excluded: &AliasSet) {
-        let own_aliases = self.collect_aliases();
         for mut entry in list.iter().filter_map(Entry::from_encoded) {
-            entry.aliases = entry.aliases.difference(excluded).difference(&own_aliases);
+            entry.aliases = entry.aliases.difference(excluded).difference(&self.aliases);
             if !entry.aliases.is_empty() {
                 self.candidate_entries.push(entry);
                 self.needs_check = true;
@@ -271,7 +272,7 @@ impl PendingList {
     /// Returns the aliases to look up among the store's payloads, if a check is due.
     pub fn start_check(&mut self) -> Option<(PendingCheck, AliasSet)> {
         std::mem::take(&mut self.needs_check).then(|| {
-            let mut aliases = self.collect_aliases();
+            let mut aliases = self.aliases.clone();
             self.candidate_entries.iter().for_each(|entry| aliases.insert_all(&entry.aliases));
             // Whole blocks make long runs, which the store reads faster.
             self.candidate_blocks.iter().for_each(|(key, _)| aliases.set_word(key.stream, key.index, u64::MAX));

@@ -213,6 +213,8 @@ impl HeaderTable {
         let mut state = StoredState::decode(restored.state).unwrap_or_default();
         let (mut pending, exemptions) = (PendingList::new(&state.pending, rules), state.exemptions.take());
         pending.add_entries(&restored.lacking, archived);
+        // Only an update copies the list out of the index, and release 0.5.0 has copied none.
+        let has_stored_list = !state.pending.is_empty();
         let deleted = DeletedHeaders::new(state.deletions.take());
         let (is_current_version, clock_read_at) = (restored.marks.has_valid_version(), state.clock_read_at);
         if !is_current_version {
@@ -285,7 +287,7 @@ impl HeaderTable {
             unchecked_retention_start: None,
             kind_hashes: restored.marks.kind_hashes,
             renumbered_kinds: KindSet(0),
-            needs_update: is_undone,
+            needs_update: is_undone || has_stored_list,
             write_in_progress: None,
             write_started_at: 0,
             was_tile_copy: false,
@@ -944,7 +946,8 @@ impl HeaderTable {
         }
         let pruned = pruning.words.clone();
         let local = LocalWrite::Update { deletions: deletions.clone(), pruning, copied: state.copied.clone() };
-        (local, HeaderWrite::Update { deletions, pruned, marks, state: state.encode_to_vec().into() })
+        let encoded = state.encode_to_vec().into();
+        (local, HeaderWrite::Update { deletions, pruned, marks, state: encoded, pending: state.pending })
     }
 
     /// Takes the result of the write in progress: `None` if it failed.

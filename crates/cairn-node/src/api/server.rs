@@ -140,7 +140,8 @@ async fn serve_connection(
     let service = service_fn(move |mut request: Request<Incoming>| {
         let (connection, request_guard) = (connection.clone(), connection.begin_request());
         request.extensions_mut().insert(connection.clone());
-        request.extensions_mut().insert(writer.clone());
+        let writer = writer.bind_request(request.headers());
+        request.extensions_mut().insert(writer);
         router.call(request).map_ok(move |response| {
             if response.status() != StatusCode::UNAUTHORIZED {
                 connection.mark_accepted();

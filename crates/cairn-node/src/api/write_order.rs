@@ -4,6 +4,9 @@
 //! reads all its connections at once. So a write whose client has closed the connection is refused if it may have been sent
 //! before the setting's last write. It is not refused otherwise, because a client that has closed only its sending direction
 //! looks the same, and awaits the response.
+//!
+//! A network or a proxy can deliver a request well before the end of its connection. Only the optional
+//! [`WRITE_SEQUENCE_HEADER`] orders those: a write is refused unless its number exceeds that of the setting's earlier writes.
 
 use std::collections::HashMap;
 use std::future::poll_fn;
@@ -11,7 +14,8 @@ use std::io;
 use std::os::fd::AsFd;
 use std::sync::{Arc, Weak};
 
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
+use cairn_client::WRITE_SEQUENCE_HEADER;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::net::{TcpListener, TcpStream};
@@ -34,6 +38,8 @@ struct LastWrite {
     number: u64,
     /// `None` if the write has been forgotten. `number` is then an upper bound.
     writer_id: Option<u64>,
+    /// At least the highest [`WRITE_SEQUENCE_HEADER`] of the setting's writes.
+    max_sequence: u64,
 }
 
 #[derive(Default)]
@@ -43,6 +49,9 @@ struct State {
     /// `write_count` when the listener's queue was last seen empty. Every queued connection is later than these writes.
     write_count_at_empty_queue: u64,
     forgotten_write_count: u64,
+    /// The highest [`WRITE_SEQUENCE_HEADER`] of all writes.
+    max_sequence: u64,
+    forgotten_max_sequence: u64,
     last_writes: HashMap<Setting, Arc<tokio::sync::Mutex<LastWrite>>>,
 }
 
@@ -84,6 +93,7 @@ impl OrderingListener {
                     stream: Arc::downgrade(&stream),
                     listener: Arc::downgrade(&self.listener),
                     state: self.state.clone(),
+                    sequence: None,
                 };
                 state.check_queue(&self.listener);
                 (stream, writer)
@@ -102,24 +112,53 @@ pub struct Writer {
     stream: Weak<Mutex<TcpStream>>,
     listener: Weak<TcpListener>,
     state: Arc<Mutex<State>>,
+    /// The request's [`WRITE_SEQUENCE_HEADER`].
+    sequence: Option<HeaderValue>,
 }
 
 impl Writer {
+    /// Returns the writer for one request of this connection.
+    pub fn bind_request(&self, headers: &HeaderMap) -> Self {
+        Self { sequence: headers.get(WRITE_SEQUENCE_HEADER).cloned(), ..self.clone() }
+    }
+
+    fn parse_sequence(&self) -> ApiResult<Option<u64>> {
+        let parse_value = |value: &HeaderValue| {
+            let text = String::from_utf8_lossy(value.as_bytes());
+            text.parse()
+                .map_err(|_| ApiError::for_field(WRITE_SEQUENCE_HEADER, text, "expected an integer from 1 to 2^64 - 1"))
+        };
+        self.sequence.as_ref().map(parse_value).transpose()
+    }
+
     /// Waits until the earlier writes of `setting` have ended.
     pub async fn lock_setting(&self, setting: Setting) -> ApiResult<SettingLock<'_>> {
+        let sequence = self.parse_sequence()?;
         let last_write = {
             let mut state = self.state.lock();
             if state.last_writes.len() >= MAX_SETTING_COUNT {
                 state.last_writes.retain(|_, last_write| Arc::strong_count(last_write) > 1);
-                state.forgotten_write_count = state.write_count;
+                (state.forgotten_write_count, state.forgotten_max_sequence) = (state.write_count, state.max_sequence);
             }
-            let forgotten = LastWrite { number: state.forgotten_write_count, writer_id: None };
+            let forgotten = LastWrite {
+                number: state.forgotten_write_count,
+                writer_id: None,
+                max_sequence: state.forgotten_max_sequence,
+            };
             state.last_writes.entry(setting).or_insert_with(|| Arc::new(forgotten.into())).clone()
         };
         let last_write = last_write.lock_owned().await;
         // Abandoned writes must not queue up ahead of one that a client awaits. The map and this guard hold two references.
         self.check_conflict(Arc::strong_count(OwnedMutexGuard::mutex(&last_write)) > 2)?;
-        Ok(SettingLock { writer: self, last_write })
+        let max_sequence = last_write.max_sequence;
+        if let Some(sequence) = sequence.filter(|sequence| *sequence <= max_sequence) {
+            let detail = format!(
+                "{WRITE_SEQUENCE_HEADER} {sequence} does not exceed {max_sequence}, that of another write; repeat the request with a higher one"
+            );
+            let error = ApiError::new(StatusCode::CONFLICT, detail);
+            return Err(error.with_field(WRITE_SEQUENCE_HEADER, Some(max_sequence.to_string())));
+        }
+        Ok(SettingLock { writer: self, last_write, max_sequence: sequence.unwrap_or(max_sequence) })
     }
 
     fn check_conflict(&self, has_other_write: bool) -> ApiResult<()> {
@@ -135,6 +174,8 @@ impl Writer {
 pub struct SettingLock<'a> {
     writer: &'a Writer,
     last_write: OwnedMutexGuard<LastWrite>,
+    /// [`LastWrite::max_sequence`] after this write.
+    max_sequence: u64,
 }
 
 impl SettingLock<'_> {
@@ -143,13 +184,15 @@ impl SettingLock<'_> {
         mut self,
         write: impl Future<Output = Result<T, E>>,
     ) -> ApiResult<T> {
-        let (writer, LastWrite { number, writer_id }) = (self.writer, &*self.last_write);
+        let (writer, LastWrite { number, writer_id, .. }) = (self.writer, &*self.last_write);
         writer.check_conflict(*number > writer.earlier_write_count && *writer_id != Some(writer.id))?;
         // A write that fails counts too: after status 404 for a DELETE, the client relies on the intent's absence.
         {
             let mut state = writer.state.lock();
             state.write_count += 1;
-            *self.last_write = LastWrite { number: state.write_count, writer_id: Some(writer.id) };
+            state.max_sequence = state.max_sequence.max(self.max_sequence);
+            *self.last_write =
+                LastWrite { number: state.write_count, writer_id: Some(writer.id), max_sequence: self.max_sequence };
             if let Some(listener) = writer.listener.upgrade() {
                 state.check_queue(&listener);
             }

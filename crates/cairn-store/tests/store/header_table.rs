@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cairn_model::completeness::{CompletenessMark, CompletenessMarks, PendingHeaders, find_latest_gap};
+use cairn_model::completeness::{CompletenessMark, CompletenessMarks, HeaderExtent, PendingHeaders, find_latest_gap};
 use cairn_model::fleet::Fleet;
 use cairn_model::gap::Bounds;
 use cairn_model::grid::{Cell, Position, Region};
@@ -35,7 +35,7 @@ pub fn receive_envelopes<'a>(store: &Store, encoded: impl IntoIterator<Item = &'
 /// Deletes the block of 64 aliases that has `sequence`.
 pub fn delete_header_block(store: &Store, sequence: u32) {
     let (deletions, (marks, state)) = (vec![get_key(sequence)], Default::default());
-    write_headers(store, HeaderWrite::Update { deletions, pruned: Vec::new(), marks, state });
+    write_headers(store, HeaderWrite::Update { deletions, pending: Vec::new(), pruned: Vec::new(), marks, state });
 }
 
 /// Returns a store whose fleet signs groups, and has a kind that is not distinct.
@@ -108,7 +108,13 @@ fn headers_and_marks_survive_a_restart_and_never_count_as_held() {
     let deletions = vec![get_key(64)];
     write_headers(
         &store,
-        HeaderWrite::Update { deletions, pruned: Vec::new(), marks: marks.clone(), state: Bytes::from("state") },
+        HeaderWrite::Update {
+            deletions,
+            pending: Vec::new(),
+            pruned: Vec::new(),
+            marks: marks.clone(),
+            state: Bytes::from("state"),
+        },
     );
     drop(store);
 
@@ -137,7 +143,10 @@ fn the_correction_of_a_distant_scan_enters_the_global_zone_in_any_order_and_trav
             receive_correction(&station);
             receive_sample(&station, &scan).unwrap();
             let (deletions, marks, state) = Default::default();
-            write_headers(&station, HeaderWrite::Update { deletions, pruned: Vec::new(), marks, state })
+            write_headers(
+                &station,
+                HeaderWrite::Update { deletions, pending: Vec::new(), pruned: Vec::new(), marks, state },
+            )
         };
         let expected_bits = u64::from(distance_e7 > 1_000_000);
         assert_eq!(select_global_bits(written), expected_bits);
@@ -161,7 +170,8 @@ fn a_correction_of_an_unknown_kind_travels_and_gets_its_kind_from_a_later_manife
     fleet.model.kinds.extend(["terrain_scan", "withdrawal"].map(|name| Kind::new(name, 1.0, 3600.0)));
     relay.set_fleet(Arc::new(fleet));
     let (deletions, marks, state) = Default::default();
-    let written = write_headers(&relay, HeaderWrite::Update { deletions, pruned: Vec::new(), marks, state });
+    let written =
+        write_headers(&relay, HeaderWrite::Update { deletions, pending: Vec::new(), pruned: Vec::new(), marks, state });
     assert_eq!(written.blocks[0].1.kind_bits.last(), Some(&0b10));
 }
 
@@ -238,7 +248,10 @@ fn pruned_headers_leave_their_group_whose_other_members_still_travel() {
     let (all, notes, holes) = [0b1111, 0b1010, 0b101].map(|bits| get_key(0).to_word(bits)).into();
     let whole_block = relay_block(&origin, &relay, all).0.blocks[0].1.clone();
     let (deletions, marks, state) = Default::default();
-    let written = write_headers(&relay, HeaderWrite::Update { deletions, pruned: vec![notes], marks, state });
+    let written = write_headers(
+        &relay,
+        HeaderWrite::Update { deletions, pending: Vec::new(), pruned: vec![notes], marks, state },
+    );
     assert!(!relay.read_header_batch(&[notes]).unwrap().is_whole);
     assert_eq!(relay.find_aliases(create_note(1, &[]).envelope.id()).unwrap(), create_set([]));
     let received = relay_block(&relay, &receiver, holes).0;
@@ -426,6 +439,26 @@ fn a_station_that_loses_its_index_knows_the_pending_headers_until_it_has_them_or
         drop(station);
         assert_eq!(disk.restore_store().1.headers.lacking, []);
     }
+}
+
+#[test]
+fn a_station_that_loses_its_index_knows_each_block_of_its_list() {
+    let (disk, sample) = (Disk::new(STATION), Sample::new(0, 100));
+    let (station, path) = (disk.open_store(), disk.path().join("pending-headers"));
+    let extent = HeaderExtent { latest_at: 7, ..HeaderExtent::default() };
+    let list = PendingHeaders { extent: extent.clone(), aliases: create_set([0, 1, 64, 700]).to_encoded() };
+    let log_sizes = [(); 2].map(|()| {
+        let (deletions, pruned, marks, state) = Default::default();
+        write_headers(&station, HeaderWrite::Update { deletions, pruned, marks, state, pending: vec![list.clone()] });
+        fs::metadata(&path).unwrap().len()
+    });
+    assert_eq!(log_sizes[0], log_sizes[1]);
+    receive_sample(&station, &sample).unwrap();
+    drop(station);
+    delete_index(&disk);
+    let lacking = disk.restore_store().1.headers.lacking;
+    assert_eq!(list_sequences(&lacking), [1, 64, 700]);
+    assert!(lacking.iter().all(|pending| pending.extent == extent));
 }
 
 #[test]

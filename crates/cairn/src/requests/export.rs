@@ -201,7 +201,7 @@ async fn export_observations(
     let mut buffer = Vec::from(if format == Format::Csv { CSV_HEADER } else { "" });
     #[cfg(feature = "archive")]
     let mut parquet = super::export_parquet::ParquetEncoder::new()?;
-    // A repaired payload arrives again, and the two listings below can overlap.
+    // A repaired payload arrives again, and the listings below can overlap.
     let mut written_prefixes = HashSet::<[u8; 16]>::new();
     let unavailable_count = AtomicUsize::new(0);
     let mut write_page = async |mut page: Page, summary: &mut Summary| {
@@ -227,13 +227,14 @@ async fn export_observations(
         buffer.clear();
         anyhow::Ok(())
     };
-    // The listing from the cursor comes last, so that its own cursor is after every row of both.
-    if let Some(deferred) = arguments.cursor.as_ref().and_then(|cursor| cursor.find_deferred_interval(interval)) {
-        let parameters = ListParameters { datetime: deferred.format_parameter(), cursor: None, ..parameters.clone() };
+    // The listing from the cursor comes last, so that its own cursor is after every row of all.
+    let export_cursor = arguments.cursor.clone().unwrap_or_default();
+    for (deferred, cursor) in export_cursor.list_deferred_intervals(interval) {
+        let parameters = ListParameters { datetime: deferred.format_parameter(), cursor, ..parameters.clone() };
         visit_pages(client, parameters, &mut summary, &mut write_page).await?;
     }
     let listing_cursor = visit_pages(client, parameters, &mut summary, &mut write_page).await?;
-    summary.resume_cursor = ExportCursor { listing_cursor, until: interval.until };
+    summary.resume_cursor = export_cursor.add_export(listing_cursor, interval.until);
     #[cfg(feature = "archive")]
     if format == Format::Geoparquet {
         output.write_all(&parquet.finish()?)?;
@@ -304,7 +305,7 @@ async fn build_parameters(client: &Client, arguments: &Arguments, interval: Capt
         datetime: interval.format_parameter(),
         kind: arguments.kind.clone(),
         source: arguments.source.clone(),
-        cursor: arguments.cursor.as_ref().map(|cursor| cursor.listing_cursor.clone()),
+        cursor: arguments.cursor.as_ref().and_then(ExportCursor::get_listing_cursor),
         limit: None,
         partial: arguments.partial.then_some(true),
     })

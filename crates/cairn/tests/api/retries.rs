@@ -241,3 +241,39 @@ async fn last_attempt_starts_at_the_retry_timeout() {
     assert!(matches!(client.get_status().await, Err(Error::Transport(_))));
     assert!(started_at.elapsed() >= retry_timeout);
 }
+
+#[tokio::test]
+async fn delayed_write_on_an_open_connection_is_refused_after_a_later_one() {
+    let (node, listener) = (TestNode::start_robot(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let delayed_client = Client::new(&url, node.get_token(Scope::Write)).unwrap();
+    let read_request = async {
+        let (mut stream, mut request) = (listener.accept().await.unwrap().0, Vec::new());
+        while !request.ends_with(b"}") {
+            request.push(stream.read_u8().await.unwrap());
+        }
+        String::from_utf8(request).unwrap()
+    };
+    let request = tokio::select! {
+        request = read_request => request,
+        result = delayed_client.put_download_budget(Some(1)) => panic!("expected no response, got {result:?}"),
+    };
+    let fetch_status = async |request: &str| {
+        let (mut stream, mut status_line) = (TcpStream::connect(node.address).await.unwrap(), [0; 12]);
+        stream.write_all(request.as_bytes()).await.unwrap();
+        stream.read_exact(&mut status_line).await.unwrap();
+        String::from_utf8_lossy(&status_line[9..]).into_owned()
+    };
+    let client = node.build_client(Scope::Write);
+    client.put_download_budget(Some(2)).await.unwrap();
+    assert_eq!(fetch_status(&request).await, "409");
+    assert_eq!(client.get_download_budget().await.unwrap().bytes_per_day, Some(2));
+
+    // The number of a writer whose clock is ahead neither blocks a later write, nor lets a duplicate replace that.
+    let request = request.replace("cairn-write-sequence: ", "cairn-write-sequence: 9");
+    assert_eq!(fetch_status(&request).await, "200");
+    client.put_download_budget(Some(3)).await.unwrap();
+    assert_eq!(fetch_status(&request).await, "409");
+    assert_eq!(client.get_download_budget().await.unwrap().bytes_per_day, Some(3));
+    assert_eq!(fetch_status(&request.replace("sequence: ", "sequence: x")).await, "400");
+}

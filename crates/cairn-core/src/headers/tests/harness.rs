@@ -152,6 +152,8 @@ pub struct TestNode {
     pub rejected_alias: Option<Alias>,
     /// See [`RestoredHeaders::lacking`].
     pub lacking: Vec<PendingHeaders>,
+    /// `pending` of the last [`HeaderWrite::Update`].
+    pub stored_pending: Vec<PendingHeaders>,
     storage_bytes: u64,
     pub marks: CompletenessMarks,
     state: Bytes,
@@ -244,6 +246,7 @@ impl TestFleet {
             has_failing_disk: false,
             rejected_alias: None,
             lacking: Vec::new(),
+            stored_pending: Vec::new(),
             storage_bytes: 1 << 32,
             marks: CompletenessMarks::default(),
             state: Bytes::new(),
@@ -565,7 +568,7 @@ impl TestFleet {
             HeaderWrite::LocateLosses { aliases } => {
                 written.located = aliases.iter().map(|alias| self.captures[&alias].to_pending(&node.manifest)).collect()
             }
-            HeaderWrite::Update { deletions, pruned, marks, state } => {
+            HeaderWrite::Update { deletions, pruned, marks, state, pending } => {
                 for key in deletions {
                     node.blocks.remove(&key);
                     key.to_word(u64::MAX).iter().for_each(|alias| _ = node.headers.remove(&alias));
@@ -578,6 +581,7 @@ impl TestFleet {
                 }
                 node.marks = marks;
                 node.state = state;
+                node.stored_pending = pending;
             }
         }
         for entries in

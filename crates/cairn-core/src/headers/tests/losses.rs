@@ -1,6 +1,6 @@
 //! What a node knew of and lacks is a gap of its own ground and kind, until the node has the header again.
 
-use cairn_model::alias::Alias;
+use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::completeness::find_latest_gap;
 use cairn_model::fleet::NodeId;
 use cairn_model::value::KindId;
@@ -116,6 +116,57 @@ fn a_header_that_a_satellite_has_deleted_is_a_gap_on_every_path_until_it_arrives
     fleet.run_pass(SCOUT, STATION, 30);
     relay_claim(&mut fleet, STATION, SECOND_SATELLITE);
     assert!(passes_check(&fleet, 3, HOLE) && fleet.has_header(ROVER, hole));
+}
+
+#[test]
+fn a_gap_from_a_report_or_a_list_outlasts_the_index() {
+    let mut fleet = TestFleet::new();
+    displace_hole(&mut fleet, SATELLITE, 1);
+    relay_claim(&mut fleet, STATION, SATELLITE);
+    fleet.share_pending_list(STATION, SECOND_STATION);
+    fleet.run_seconds(5);
+    for station in [STATION, SECOND_STATION] {
+        // Release 0.5.0 has stored the list only in its state.
+        for is_upgraded in [false, true] {
+            if is_upgraded {
+                fleet.get_node(station).stored_pending.clear();
+                fleet.restart_node(station);
+                fleet.run_seconds(5);
+            }
+            let node = fleet.get_node(station);
+            node.lacking = node.stored_pending.clone();
+            fleet.erase_table(station);
+            fleet.run_seconds(5);
+            assert!(has_gap(&fleet, station, 3), "{station:?}, is_upgraded {is_upgraded}");
+        }
+    }
+}
+
+#[test]
+fn a_station_lacks_no_retracted_gap_that_another_lists_with_an_unretracted_one() {
+    let mut fleet = TestFleet::new();
+    let first = fleet.capture_observation(SCOUT, HOLE, 3);
+    fleet.run_seconds(10);
+    let period = START..fleet.now;
+    fleet.run_seconds(10);
+    let second = fleet.capture_observation(SCOUT, HOLE, 3);
+    let [own, mut merged] = [first, second].map(|alias| fleet.captures[&alias].to_pending(&fleet.manifest));
+    (merged.extent, merged.aliases) =
+        (merged.extent.union(&own.extent), AliasSet::from_iter([first, second]).to_encoded());
+    for (station, entry) in [(STATION, own), (SECOND_STATION, merged)] {
+        fleet.get_node(station).lacking = vec![entry];
+        fleet.erase_table(station);
+    }
+    fleet.run_seconds(5);
+    fleet.manifest.retractions.periods.push((SCOUT, period));
+    fleet.publish_manifest([STATION, SECOND_STATION]);
+    fleet.share_pending_list(SECOND_STATION, STATION);
+    fleet.run_seconds(5);
+    let (now, other) = (fleet.now, fleet.get_node(SECOND_STATION));
+    let mut lacking = other.exchange.describe_holdings(&other.payloads, &other.retired, false, now).unwrap().old;
+    assert!(lacking.contains(first));
+    fleet.get_node(STATION).exchange.remove_known(&mut lacking);
+    assert!(lacking.is_empty(), "the station would lack history on all ground");
 }
 
 #[test]

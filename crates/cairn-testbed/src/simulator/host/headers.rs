@@ -124,7 +124,7 @@ impl<'a> Host<'a> {
                 };
                 Some(WrittenHeaders { located: aliases.iter().map(locate_loss).collect(), ..Default::default() })
             }
-            HeaderWrite::Update { deletions, pruned, marks, state } => {
+            HeaderWrite::Update { deletions, pruned, marks, state, .. } => {
                 let (table, catalog) = (self.store.headers_mut(), &self.environment.header_catalog);
                 table.apply_update(&deletions, marks, state);
                 let blocks = pruned.into_iter().filter_map(|word| {
