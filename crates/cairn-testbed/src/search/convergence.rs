@@ -2,7 +2,8 @@
 //!
 //! At least 18 cycles after the six of the faults, every surviving observation must be intact at every station, no
 //! robot or satellite may hold any custody, and no station may miscount its payloads, or be catching up unless it
-//! awaits one that is dead or cannot read. A node that stays full must still pass on what it holds, and such a station
+//! awaits one that is dead or cannot read, or an admission beside such a one.
+//! A node that stays full must still pass on what it holds, and such a station
 //! must say that it is catching up. A station whose reads fail must still receive everything. Dead nodes, and
 //! satellites without a downlink, are left out.
 
@@ -68,9 +69,12 @@ pub fn list_divergences(scenario: &Scenario, simulation: &Simulation) -> Vec<Fin
         };
         let is_waiting = !status.awaited_stations.is_empty() || scenario.iter_role(Role::Station).any(has_only_copy);
         // A later station may need a dead one for its admission, and compares state with none before that.
+        let awaits_admission = |station: &NodeId| {
+            scenario.find_enrolment_s(*station) > 0.0
+                && simulation.nodes[station.index()].status.as_ref().is_some_and(|status| status.awaits_admission)
+        };
         let may_lack_admission = |station: &NodeId| {
-            scenario.iter_role(Role::Station).any(|it| is_dead(&it))
-                && [node, *station].iter().any(|it| scenario.find_enrolment_s(*it) > 0.0)
+            scenario.iter_role(Role::Station).any(|it| is_dead(&it)) && [node, *station].iter().any(awaits_admission)
         };
         let awaits_only_dead =
             is_waiting && status.awaited_stations.iter().all(|it| is_dead(it) || may_lack_admission(it));
@@ -85,4 +89,37 @@ pub fn list_divergences(scenario: &Scenario, simulation: &Simulation) -> Vec<Fin
         }
     }
     divergences
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::Fault;
+    use crate::search::{Stressor, generate_trial};
+    use crate::simulator::{SimulationOptions, simulate_scenario};
+
+    #[test]
+    fn later_station_excuses_catching_up_only_while_it_awaits_admission() {
+        let mut scenarios = (0..).map(|seed| generate_trial(seed, &[Stressor::Claims]).scenario);
+        let mut scenario = scenarios.find(|scenario| scenario.iter_role(Role::Station).count() == 4).unwrap();
+        let [dead, running, _, later] = Vec::from_iter(scenario.iter_role(Role::Station)).try_into().unwrap();
+        scenario.faults = vec![
+            Fault { start_s: 0.0, end_s: Some(100.0), node: later, kind: FaultKind::Unenrolled },
+            Fault { start_s: 5000.0, end_s: None, node: dead, kind: FaultKind::Kill },
+        ];
+        let mut simulation = simulate_scenario(&scenario, &SimulationOptions::default()).unwrap();
+        for (waiting, awaited) in [(later, running), (running, later)] {
+            for awaits_admission in [false, true] {
+                for (station, summary) in scenario.iter_nodes().zip(&mut simulation.nodes) {
+                    let Some(status) = &mut summary.status else { continue };
+                    status.is_catching_up = station == waiting;
+                    status.awaited_stations = vec![awaited];
+                    status.awaits_admission = awaits_admission && station == later;
+                }
+                let is_reported =
+                    list_divergences(&scenario, &simulation).iter().any(|it| it.rule == "still catching up");
+                assert_eq!(is_reported, !awaits_admission, "{waiting:?} awaits {awaited:?}");
+            }
+        }
+    }
 }

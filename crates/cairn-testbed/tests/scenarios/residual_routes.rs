@@ -93,6 +93,23 @@ fn deletion_of_a_last_copy_is_a_violation_only_after_news_of_the_loss_could_arri
 }
 
 #[test]
+fn loss_that_leaves_a_copy_at_a_station_excuses_no_deletion() {
+    // `rover` drops the copy that it carries to `island`. `south` keeps its own.
+    for faults in ["", "650,660,wipe,north,,\n"] {
+        let mut builder = build_history(&[add_fault(faults)]);
+        builder.send_observation(601.0, RELAY_ROVER, RELAY, 0);
+        for (time_s, node) in [(310.0, SCOUT), (605.0, RELAY), (660.0, ROVER)] {
+            builder.delete_observation(time_s, node, 0);
+        }
+        if !faults.is_empty() {
+            builder.get_recorder(NORTH).record_lost(650.0, 0);
+            builder.store_observation(700.0, NORTH, 0);
+        }
+        assert_eq!(count_late(builder, 2400.0), [0, 1], "faults {faults:?}");
+    }
+}
+
+#[test]
 fn overloaded_scenario_waives_only_rule_a() {
     let overloaded = ("scenario.toml", "cycle_s = 500", "cycle_s = 500\nis_overloaded = true");
     assert_eq!(count_late(build_history(&[overloaded]), 4000.0), [0, 1]);

@@ -124,16 +124,16 @@ fn find_lateness(
     Some(Lateness { station, deadline, stored: find_stored(station), routes })
 }
 
-/// Returns whether a fault destroyed a station's copy at `lost_at`, and the node of `holder` deleted its own before any route
-/// could have told it. It had no reason to keep that copy for a route which only the loss made necessary.
+/// Returns whether a fault destroyed the last copy at any station at `lost_at`, and the node of `holder` deleted its own before
+/// any route could have told it. It had no reason to keep that copy for a route which only the loss made necessary.
 fn is_unwarned_deletion(input: &Input<'_>, copies: &[StoredCopy], holder: &StoredCopy, lost_at: Time) -> bool {
-    let losses = copies.iter().filter(|copy| {
-        (copy.state, copy.removed, input.scenario.get_role(copy.node)) == (CopyState::Lost, lost_at, Role::Station)
-    });
+    let at_stations = || copies.iter().filter(|copy| input.scenario.get_role(copy.node) == Role::Station);
+    let losses = at_stations().filter(|copy| (copy.state, copy.removed) == (CopyState::Lost, lost_at));
     let sources = Vec::from_iter(losses.map(|copy| (copy.node, i64::from(lost_at.0))));
     let until_ms = i64::from(holder.removed.0);
     holder.state == CopyState::Deleted
         && !sources.is_empty()
+        && !at_stations().any(|copy| copy.is_held_at(lost_at))
         && input
             .deadlines
             .compute_arrival(Schedule::Working, &sources, holder.node, until_ms)
