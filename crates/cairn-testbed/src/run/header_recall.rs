@@ -4,7 +4,7 @@ use super::entry::{Candidate, Entry};
 use crate::scenario::Scenario;
 
 /// An observation counts until it is this many half-lives old, whatever its kind's `max_age_s` is.
-pub(super) const HORIZON_HALF_LIVES: f64 = 4.0;
+pub const HORIZON_HALF_LIVES: f64 = 4.0;
 
 /// Returns the share of the observations that count for `entry` for which `is_selected` is true, or `None` if none does.
 pub(super) fn compute_header_share(

@@ -43,6 +43,7 @@ pub use beam_usage::{BEAM_PERIOD_S, BeamUsage};
 pub use files::check_output_directory;
 pub(crate) use files::read_report;
 pub use header_log::HeaderArrival;
+pub use header_recall::HORIZON_HALF_LIVES;
 pub use history::{Arrival, History, NodeRecorder};
 pub use loads::{Load, LoadKey};
 pub(crate) use loads::{OFFERED_SHARE, PAYLOAD_SHARE, get_load_interval_ms};

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use cairn_testbed::check::Promise;
 use cairn_testbed::generate::{GenerateOptions, generate_scenario};
-use cairn_testbed::run::Answer;
+use cairn_testbed::run::{Answer, HORIZON_HALF_LIVES};
 use cairn_testbed::scenario::Scenario;
 use cairn_testbed::simulator::{SimulationOptions, simulate_scenario};
 use clap::{CommandFactory, FromArgMatches};
@@ -32,7 +32,8 @@ struct Workload {
     #[serde(default)]
     may_be_late: bool,
     /// For a workload whose claims are too old to clear any entry: nine entries in ten of the last
-    /// [`CLAIM_AGE_HOURS`] have a claim that is at most this old.
+    /// [`CLAIM_AGE_HOURS`] have, for each distinct kind, a claim that is at most this old and has the history
+    /// that the cleared share requires.
     max_claim_age_s: Option<f64>,
 }
 
@@ -63,7 +64,13 @@ fn scale_options(mut options: GenerateOptions) -> GenerateOptions {
 fn compute_claim_age_s(scenario: &Scenario, answers: &[Answer]) -> f64 {
     let find_age_s = |answer: &Answer| {
         let entry_s = scenario.visits[answer.visit as usize].entry_s?;
-        let through_s = answer.completeness.first().map_or(f64::NEG_INFINITY, |claim| claim.through_s);
+        let distinct_kinds = scenario.settings.model.kinds.iter().filter(|kind| kind.is_distinct);
+        let through_times_s = distinct_kinds.map(|kind| {
+            let since_s = entry_s - HORIZON_HALF_LIVES * kind.half_life_s;
+            let claim = answer.completeness.iter().find(|claim| claim.kind == kind.name && claim.since_s <= since_s);
+            claim.map_or(f64::NEG_INFINITY, |claim| claim.through_s)
+        });
+        let through_s = through_times_s.reduce(f64::min).expect("the model has a distinct kind");
         (entry_s >= (HOURS - CLAIM_AGE_HOURS) * 3600.0).then_some(entry_s - through_s)
     };
     let mut ages_s = Vec::from_iter(answers.iter().filter_map(find_age_s));
