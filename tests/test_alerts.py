@@ -110,6 +110,9 @@ def test_saving_in_one_part_of_a_split_fleet_raises_no_alert(leading_count: int,
     for instance, node in [("north", "north"), ("north", "east"), ("south", "south"), ("south", "west")]:
         values[f'cairn_fleet_report_age_seconds{{instance="{instance}",node="{node}",role="station"}}'] = "0x48"
     check_alerts([{"series": series, "values": row} for series, row in values.items()], 3 * HOUR_S, [], tmp_path)
+    # Without releases, only a rise of the highest count is progress.
+    unreleased = [{"series": series, "values": row} for series, row in values.items() if "_release" not in series]
+    check_alerts(unreleased, 3 * HOUR_S, ['{alertname="CairnNothingSaved"}'] if leading_count else [], tmp_path)
 
 
 def check_rover_alerts(values: dict[str, str], expected: list[str], directory: Path) -> None:

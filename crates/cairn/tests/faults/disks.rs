@@ -24,6 +24,7 @@ async fn check_disk_fault(
     end_fault: impl FnOnce(),
 ) -> Vec<String> {
     let [robot, satellite, station] = fleet.get_nodes();
+    station.wait_for_listing().await;
     let count_releases = || robot.count_events(|event| matches!(event, NodeEvent::Released { .. }));
     fleet.isolate_node(satellite);
     let old_ids = robot.put_captures(0..5).await;
@@ -49,7 +50,7 @@ async fn check_disk_fault(
     fleet.wait_until_saved(robot, &new_ids).await;
     let ids = sort_ids([old_ids, new_ids].concat());
     wait_until("all releases are durable", async || count_releases() == ids.len()).await;
-    assert_eq!(station.wait_for_listing().await, ids);
+    assert_eq!(station.list_ids().await.unwrap(), ids);
     ids
 }
 

@@ -13,6 +13,7 @@ use crate::stations::{DataLoss, SNAPSHOT, restart_after_loss};
 async fn old_receipts_release_nothing_new_after_a_rollback_of_data_and_clock() {
     let fleet = Fleet::start(build_scenario(1, 1, 2)).await;
     let [robot, satellite, station] = fleet.get_nodes();
+    station.wait_for_listing().await;
     fleet.isolate_node(robot);
     let kept_ids = robot.put_captures(0..3).await;
     robot.save_snapshot(SNAPSHOT).unwrap();
@@ -35,7 +36,7 @@ async fn old_receipts_release_nothing_new_after_a_rollback_of_data_and_clock() {
     fleet.connect_all();
     fleet.wait_until_saved(robot, &new_ids).await;
     fleet.wait_until_drained().await;
-    assert_eq!(station.wait_for_listing().await, sort_ids([kept_ids, erased_ids, new_ids].concat()));
+    assert_eq!(station.list_ids().await.unwrap(), sort_ids([kept_ids, erased_ids, new_ids].concat()));
 }
 
 #[tokio::test]
