@@ -236,7 +236,26 @@ def test_an_old_message_gets_the_fix_of_its_own_clock(
 ) -> None:
     error_m, has_failure = locate_old_message(clock, receiver_offset_s, sensor_offset_s, age_s, has_earlier_message)
     assert error_m < 0.01
-    assert not (has_failure and (has_earlier_message or age_s == 0))
+    # Such a stamp is also that of a newer message from a publisher that has changed to the lagging clock.
+    is_ambiguous = sensor_offset_s > min(receiver_offset_s, 0) and age_s >= 16
+    if has_earlier_message or age_s == 0:
+        assert has_failure == is_ambiguous
+
+
+@pytest.mark.parametrize("latency_s", [0, 2, 4, 7])
+@pytest.mark.parametrize(("receiver_offset_s", "first_offset_s"), [(18, 18), (18, 0), (-18, -18), (-18, 0)])
+def test_messages_keep_their_fixes_when_their_publisher_changes_its_clock(
+    clock: FakeClock, receiver_offset_s: int, first_offset_s: int, latency_s: int
+) -> None:
+    recorder = SimulatedRecorder(clock)
+    offsets_s = {30: first_offset_s} | dict.fromkeys((50, 54, 58), receiver_offset_s - first_offset_s)
+    for x in range(70):
+        recorder.run_for(1)
+        recorder.fixes.add_fix(clock.create_fix(x, 0, clock_offset_s=receiver_offset_s))
+        if (capture_x := x - latency_s) in offsets_s:
+            recorder.add_message(bytes([capture_x]), clock.time() + offsets_s[capture_x] - latency_s, "")
+    recorder.run_for(LOOKUP_TIMEOUT_S + 0.2)
+    assert [recorder.get_position(bytes([x]))[0] for x in offsets_s] == pytest.approx(list(offsets_s), abs=0.01)
 
 
 @pytest.mark.parametrize(("receiver_offset_s", "sensor_offset_s"), [(18, 1.5), (18, 3), (18, 19.5), (-18, -16.5)])

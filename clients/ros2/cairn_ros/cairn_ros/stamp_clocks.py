@@ -57,9 +57,10 @@ class StampClocks:
             and it.system_age_s >= min_valid_age_s
         )
         own, publishers = estimate_clock(system_age_s, offset_s), estimate_clock(least_age_s, offset_s)
-        # The publisher may have changed its clock, as a lidar does that loses the receiver's pulse.
-        if own.is_receiver_time != publishers.is_receiver_time:
-            is_fresh = abs(system_age_s + offset_s * own.is_receiver_time) <= MAX_LATENCY_S
-            if is_fresh or not publishers.is_certain:
-                return ClockEstimate(own.is_receiver_time, is_certain=False)
-        return publishers
+        if own.is_receiver_time == publishers.is_receiver_time:
+            return publishers
+        # The message is late, or its publisher has changed its clock, as a lidar does that loses the receiver's pulse.
+        own_delay_s = abs(system_age_s + offset_s * own.is_receiver_time)
+        usual_delay_s = max(least_age_s + offset_s * publishers.is_receiver_time, 0)
+        has_changed_clock = own_delay_s <= usual_delay_s + MAX_LATENCY_S or not publishers.is_certain
+        return ClockEstimate((own if has_changed_clock else publishers).is_receiver_time, is_certain=False)
