@@ -3,6 +3,7 @@
 import json
 from collections.abc import Iterator
 from contextlib import contextmanager
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -10,7 +11,7 @@ import numpy as np
 import rasterio
 from affine import Affine
 from cairn_client import Client
-from cairn_client.models import Answer
+from cairn_client.models import Answer, Feature, MissingScan
 from numpy.typing import NDArray
 
 from support import Endpoint, start_cairn, write_scenario
@@ -70,4 +71,22 @@ class ListedTilesClient:
             listed_ids = {header.id for header in answer.observations}
             features = self._client.query_area(*arguments, select=select, **options).features
             answer.missing += [it for it in features if it.properties.id not in listed_ids]
+        return answer
+
+
+class UndeliveredTileClient:
+    """Answers as the node of `client` would if it had only summaries, or headers, of the tiles with `captured_at`."""
+
+    def __init__(self, client: Client, captured_at: datetime, has_headers: bool = False) -> None:
+        self._client, self._captured_at, self._has_headers = client, captured_at, has_headers
+        self.get_fleet, self.get_payload = client.get_fleet, client.get_payload
+
+    def query_area(self, *arguments: str | None, **options: Any) -> Answer:
+        answer = self._client.query_area(*arguments, **options)
+        features = [it for it in answer.features if it.properties.captured_at == self._captured_at]
+        answer.features = [it for it in answer.features if it not in features]
+        if self._has_headers:
+            answer.pending += features
+        elif answer.missing is not None:
+            answer.missing += [Feature[MissingScan].model_validate(it.model_dump()) for it in features]
         return answer

@@ -37,7 +37,7 @@ from scipy import ndimage
 from shapely.geometry import shape
 
 from support import START, TIMEOUT_S, build_box, wait_until
-from terrain_support import ORIGIN, UTM_6N, ListedTilesClient, start_terrain_fleet, write_raster
+from terrain_support import ORIGIN, UTM_6N, ListedTilesClient, UndeliveredTileClient, start_terrain_fleet, write_raster
 
 CAIRN_MAP = Path(sys.executable).with_name("cairn-map")
 SITE_INDEXES = itertools.count()
@@ -283,6 +283,25 @@ def test_coarse_tile_opens_no_rim_of_a_footprint_that_hides_an_undelivered_tile(
     site.client = ListedTilesClient(site.client)
     assert not site.find_passable([(39.5, y) for y in range(1, 40)], resolution_m=0.25).any()
     assert site.find_passable([(x, 20) for x in np.arange(-5, 5, 0.25)], resolution_m=0.25).all()
+
+
+@pytest.mark.parametrize("has_headers", [False, True])
+@pytest.mark.parametrize("old_side_m", [40, 100], ids=["redundant", "listed"])
+def test_older_tile_opens_no_gap_of_a_footprint_that_hides_an_undelivered_tile(site, old_side_m, has_headers):
+    site.put_raster(create_flat_heights(old_side_m, old_side_m), 480)
+    is_trough = np.isin(np.indices((60, 60))[1], (29, 30))
+    site.put_raster(create_flat_heights(60, 60) - is_trough, 48, 1, (-10, -10))
+    site.put_raster(np.where(is_trough, np.nan, create_flat_heights(60, 60)), 1, 1, (-10, -10))
+    site.client = UndeliveredTileClient(site.client, START - timedelta(hours=48), has_headers)
+    assert not site.find_passable([(20, y) for y in range(5, 35)]).any()
+    assert site.find_passable([(30, y) for y in np.arange(0, max(old_side_m, 50) - 2, 0.5)]).all()
+
+
+def test_undelivered_tile_closes_no_edge_of_a_newer_tile_that_does_not_hide_it(site):
+    for side_m, age_h in (100, 480), (80, 48), (40, 1):
+        site.put_raster(create_flat_heights(side_m, side_m), age_h)
+    site.client = UndeliveredTileClient(site.client, START - timedelta(hours=48))
+    assert site.find_passable([(20, y) for y in np.arange(5, 95, 0.5)]).all()
 
 
 @pytest.mark.parametrize("cell_m", [1, 2])

@@ -8,6 +8,7 @@ import math
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from itertools import compress
 
 import numpy as np
 import shapely
@@ -52,10 +53,20 @@ def list_tiles(answer: Answer) -> list[RankedHeader]:
     return [header for header in answer.current_observations if header.id in on_board_ids and not is_withdrawal(header)]
 
 
-def compute_rank(header: RankedHeader, kind: Kind | None) -> tuple[bool, float, str]:
+def list_missing_tiles(answer: Answer) -> list[MissingScan]:
+    """Return the fine tiles of which the node has only a summary or a header."""
+    pending_ids = {header.id for header in answer.pending_observations}
+    headers = (it for it in answer.current_observations if it.id in pending_ids and not is_withdrawal(it))
+    scans = [*answer.missing_scans, *(MissingScan.model_validate(it, from_attributes=True) for it in headers)]
+    return [scan for scan in scans if scan.kind == TILE_KIND and not scan.is_unconfirmed]
+
+
+def compute_rank(header: RankedHeader | MissingScan, kind: Kind | None) -> tuple[bool, float, str]:
     """Return a key that sorts the tiles of `kind` as the node does, the most valuable first."""
     half_lives = header.captured_at.timestamp() / (kind.half_life_s if kind else math.inf)
-    hides_nothing = header.captured_in_future or header.has_unknown_corrections
+    hides_nothing = header.captured_in_future or (
+        not isinstance(header, MissingScan) and header.has_unknown_corrections
+    )
     return hides_nothing, -(math.log2(header.importance) + half_lives), header.id
 
 
@@ -67,6 +78,11 @@ def compute_age_h(header: RankedHeader, answer: Answer) -> int:
 def convert_to_costs(slopes: Raster, max_slope_deg: float) -> NDArray[np.int8]:
     costs = np.minimum(np.ceil(slopes.values * (LETHAL_COST - 1) / max_slope_deg), LETHAL_COST)
     return np.where(slopes.values >= 0, costs, UNKNOWN_COST).astype(np.int8)
+
+
+def remove_rim(covered: BaseGeometry) -> BaseGeometry:
+    """`covered` is a union of footprints with a margin of half of `MAX_HIDDEN_GAP_M`."""
+    return covered.buffer(-FOOTPRINT_RIM_M - MAX_HIDDEN_GAP_M / 2)
 
 
 class Mosaic:
@@ -102,12 +118,17 @@ class Mosaic:
         tiles.sort(key=lambda tile: compute_rank(tile, kinds.get(tile.kind)))
         fine_tiles = [tile for tile in tiles if tile.kind == TILE_KIND]
         coarse_tiles = [tile for tile in tiles if tile.kind != TILE_KIND]
+        missing_tiles = list_missing_tiles(full_answer)
+        ranked_tiles: list[RankedHeader | MissingScan] = [*fine_tiles, *missing_tiles]
+        ranked_tiles.sort(key=lambda tile: compute_rank(tile, kinds.get(TILE_KIND)))
+        while ranked_tiles and isinstance(ranked_tiles[-1], MissingScan):
+            ranked_tiles.pop()
         everywhere = slice(0, self._shape[0]), slice(0, self._shape[1])
         with ThreadPoolExecutor(FETCH_THREAD_COUNT) as executor:
             payloads = {it.id: executor.submit(self._fetch_payload, it).result for it in tiles if it.id in listed_tiles}
-            self._draw_kind(fine_tiles, payloads, answer, self._coverage.find_known_cells)
+            self._draw_kind(ranked_tiles, payloads, answer, self._coverage.find_known_cells)
             if coarse_tiles:
-                self._block_gaps(fine_tiles, full_answer.missing_scans)
+                self._block_gaps(fine_tiles, missing_tiles)
                 # The cells of coarse tiles differ sevenfold, so a newer one does not replace an older one.
                 is_fine = self._coverage.find_known_cells(everywhere)
                 self._draw_kind(coarse_tiles, payloads, answer, is_fine.__getitem__)
@@ -118,14 +139,22 @@ class Mosaic:
 
     def _draw_kind(
         self,
-        tiles: list[RankedHeader],
+        tiles: Iterable[RankedHeader | MissingScan],
         listed_payloads: Mapping[str, Callable[[], bytes]],
         answer: Answer,
         find_decided_cells: Callable[[Window], Mask],
     ) -> None:
         """A listed tile counts in every cell, and a redundant one in all but those of `find_decided_cells`."""
         redundant_counts = np.zeros(self._shape, np.uint8)
+        better_tiles: list[RankedHeader] = []
+        better_footprints: list[BaseGeometry] = []
         for tile in tiles:
+            if isinstance(tile, MissingScan):
+                for it in better_tiles[len(better_footprints) :]:
+                    better_footprints.append(self._merge_footprints([it], MAX_HIDDEN_GAP_M / 2))
+                self._block_gaps_over_missing_tile(tile, better_footprints)
+                continue
+            better_tiles.append(tile)
             # A forgotten correction may have withdrawn a tile, so it closes ground and opens none.
             may_open = not tile.has_unknown_corrections
             if not (is_listed := tile.id in listed_payloads):
@@ -200,15 +229,27 @@ class Mosaic:
         footprints = map(self._frame.project_footprint, tiles)
         return shapely.union_all([geometry.buffer(distance_m + margin_m) for geometry, distance_m in footprints])
 
-    def _block_gaps(self, fine_tiles: list[RankedHeader], missing_scans: list[MissingScan]) -> None:
+    def _block_gaps(self, fine_tiles: list[RankedHeader], missing_tiles: list[MissingScan]) -> None:
         """Keep coarse tiles out of gaps inside fine ones, where a footprint may hide a tile that is not on board.
 
         Their rim is blocked only where the node knows of such a tile. Otherwise no robot could cross their edges.
         """
         covered = self._merge_footprints(fine_tiles, MAX_HIDDEN_GAP_M / 2)
-        missing_tiles = (it for it in missing_scans if it.kind == TILE_KIND and not it.is_unconfirmed)
         hidden = covered & self._merge_footprints(missing_tiles, -MIN_FOOTPRINT_MARGIN_M)
-        ground = self._convert_to_cells(covered.buffer(-FOOTPRINT_RIM_M - MAX_HIDDEN_GAP_M / 2) | hidden)
-        if not ground.is_empty:
+        self._block_unknown_ground(remove_rim(covered) | hidden)
+
+    def _block_gaps_over_missing_tile(self, tile: MissingScan, better_footprints: list[BaseGeometry]) -> None:
+        """Keep worse tiles out of the gaps of better ones, whose footprints may keep the node from fetching `tile`.
+
+        The rim of those footprints stays open if `tile` extends beyond them, because an intent then fetches it.
+        """
+        footprint = self._merge_footprints([tile], -MIN_FOOTPRINT_MARGIN_M)
+        overlaps = shapely.intersects(footprint, better_footprints)
+        covered = shapely.union_all(list(compress(better_footprints, overlaps)))
+        self._block_unknown_ground(footprint if covered.covers(footprint) else footprint & remove_rim(covered))
+
+    def _block_unknown_ground(self, ground_m: BaseGeometry) -> None:
+        if not ground_m.is_empty:
+            ground = self._convert_to_cells(ground_m)
             window = clip_window(np.reshape(ground.bounds, (2, 2)), self._shape)
             self._is_blocked[window] |= self._coverage.find_gaps(window, ground)
