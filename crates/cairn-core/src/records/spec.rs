@@ -128,6 +128,7 @@ impl RecordSpec {
             },
             RecordKind::STATION_STATE => Self {
                 authors: STATIONS,
+                storage: Storage::DeferredOnCarriers,
                 lifetime: Lifetime::LimitedOnSatellites,
                 robot_relevance: RobotRelevance::Never,
                 ..base

@@ -159,11 +159,8 @@ fn station_sends_a_repaired_payload_in_the_pass_in_which_it_found_it_corrupt() {
 
 /// The stations have no terrestrial link, and the satellite that meets both restarts after each pass.
 #[test]
-#[should_panic(expected = "claims never begin")]
 fn stations_claim_through_a_satellite_that_restarts_between_its_passes() {
-    let matches_bug = |_: &Scenario, example: &str| example.contains("through_s -inf");
-    let violation =
-        find_bug("restarting-satellite", STALLED_STATION_RULE, matches_bug, |scenario| scenario.faults.clear());
+    let violation = find_violation("restarting-satellite", STALLED_STATION_RULE);
     assert!(violation.is_none(), "claims never begin: {violation:?}");
 }
 
