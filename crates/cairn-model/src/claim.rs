@@ -13,6 +13,7 @@ use std::collections::BTreeSet;
 pub use self::ancestry::Ancestry;
 use crate::alias::{EncodedAliasSet, EncodedStream, StreamId};
 use crate::completeness::PendingHeaders;
+use crate::fleet::{Fleet, NodeId};
 use crate::sequence_set::SequenceSet;
 
 /// Everything of one stream that a station has verified and synced. The subject is the stream.
@@ -79,7 +80,7 @@ pub struct DiskHistory {
     /// One of [`crate::fleet::Fleet::later_stations`] may sign receipts, as this disk or an earlier one has found.
     #[prost(bool, tag = "6")]
     pub is_admitted: bool,
-    /// The station's entry in [`crate::fleet::Retractions::readmission_numbers`] when it signed, or 0. `None` from a release
+    /// The station's entry in [`crate::fleet::Retractions::readmission_numbers`] at its latest admission, or 0. `None` from a release
     /// up to 0.3.0.
     #[prost(uint64, optional, tag = "15")]
     pub readmission_number: Option<u64>,
@@ -106,7 +107,7 @@ impl Incarnations {
         self.valid.last().copied()
     }
 
-    /// Returns whether the station signed this record before it knew of the readmission `number`. Its disk may have been
+    /// Returns whether the station signed this record before its admission under the readmission `number`. Its disk may have been
     /// replaced while it was revoked, so none of its receipts counts on such a record.
     pub fn precedes_readmission(&self, number: u64) -> bool {
         self.history.as_ref().and_then(|history| history.readmission_number).is_some_and(|known| known < number)
@@ -128,9 +129,12 @@ impl Incarnations {
         self.revoked.is_empty() && self.history.as_ref().is_some_and(|it| it.ancestry.is_first_start(it.loss_id))
     }
 
-    /// See [`DiskHistory::is_admitted`]. A station that has signed under release 0.5.0 is admitted too.
-    pub fn is_admitted(&self) -> bool {
-        self.history.as_ref().is_some_and(|history| history.is_admitted || !history.earlier.is_empty())
+    /// Returns whether `station`, whose record this is, may sign receipts in `fleet`. A readmission needs an admission of its
+    /// own. A station that has signed under release 0.5.0 has had its first.
+    pub fn is_admitted(&self, station: NodeId, fleet: &Fleet) -> bool {
+        let has_admission = self.history.as_ref().is_some_and(|it| it.is_admitted || !it.earlier.is_empty());
+        (has_admission || !fleet.later_stations.contains_key(&station))
+            && !fleet.retractions.readmission_numbers.get(&station).is_some_and(|it| self.precedes_readmission(*it))
     }
 
     /// Keeps void what `previous`, an older record of the same station, had revoked. A rolled-back disk may not know.

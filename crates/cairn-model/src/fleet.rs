@@ -234,7 +234,8 @@ pub struct Fleet {
     /// A station claims completeness only through a time at which at most this many stations are unheard. At least 1.
     pub max_unheard_stations: usize,
     /// The stations that were enrolled after the first deployment. Each signs receipts only once the others have admitted it.
-    pub later_stations: BTreeSet<NodeId>,
+    /// The value is the least that `max_unheard_stations` can have been at its admission.
+    pub later_stations: BTreeMap<NodeId, usize>,
     /// The number of the manifest that a node has decoded this from, or 0.
     pub manifest_number: u64,
     pub claim_blocker: Option<ClaimBlocker>,

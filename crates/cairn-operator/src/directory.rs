@@ -175,7 +175,7 @@ impl Operator {
             let address = address.as_ref().map(LinkAddress::to_string).unwrap_or_default();
             manifest.members.push(MemberEntry::new(name.clone(), *role, address));
         }
-        manifest.mark_later_stations(nodes.start);
+        manifest.mark_later_stations(nodes.start, self.choose_manifest_number());
 
         // No certificate leaves the staging directory before the manifest has reserved its node index.
         let staging = self.create_staging_directory()?;

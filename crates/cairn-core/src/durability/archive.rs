@@ -437,8 +437,8 @@ impl Archive {
         if record.key.kind == RecordKind::INCARNATIONS {
             let claimed = Incarnations::decode(record.body()).unwrap_or_default();
             has_new_incarnation = self.incarnations.check_record(&claimed, nonce);
-            if claimed.is_admitted() && !self.is_admitted(view.context) {
-                self.incarnations.record_admission();
+            if claimed.is_admitted(view.context.id(), view.context.fleet()) && !self.is_admitted(view.context) {
+                self.record_admission(view.context);
             }
             if is_newer {
                 self.progress.stored.rebuilt_item_count = None;
@@ -540,8 +540,6 @@ impl Archive {
         let is_uncompared =
             self.is_recovering() && view.iter_other_stations().any(|it| !self.completeness.has_compared_with(it));
         self.incarnations.set_unheard_station(is_uncompared || self.has_silent_station);
-        let readmission_number = view.context.fleet().retractions.readmission_numbers.get(&view.context.id());
-        self.incarnations.set_readmission_number(readmission_number.copied().unwrap_or(0));
         let own_key = RecordKey { kind: RecordKind::INCARNATIONS, subject: 0, author: view.context.id() };
         self.incarnations.add_ancestors(view.records.iter_versions(own_key), self.is_record_shared);
         if let Some(record) = self.incarnations.take_changed_record() {

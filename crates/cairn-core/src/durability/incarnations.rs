@@ -59,6 +59,7 @@ impl IncarnationLog {
             ..DiskHistory::default()
         });
         history.ancestry.assign_disk_id(nonce);
+        history.readmission_number.get_or_insert(0);
         if is_new_disk {
             start_recovery(history, nonce);
         }
@@ -114,14 +115,11 @@ impl IncarnationLog {
         self.needs_publication = true;
     }
 
-    /// See [`DiskHistory::readmission_number`].
-    pub fn set_readmission_number(&mut self, number: u64) {
-        self.needs_publication |= get_history(&mut self.record).readmission_number.replace(number) != Some(number);
-    }
-
-    /// See [`DiskHistory::is_admitted`].
-    pub fn record_admission(&mut self) {
-        self.needs_publication |= !std::mem::replace(&mut get_history(&mut self.record).is_admitted, true);
+    /// See [`DiskHistory::is_admitted`] and [`DiskHistory::readmission_number`].
+    pub fn record_admission(&mut self, readmission_number: u64) {
+        let history = get_history(&mut self.record);
+        (history.is_admitted, history.readmission_number) = (true, Some(readmission_number));
+        self.needs_publication = true;
     }
 
     /// Returns whether anything since the start has shown that the disk lacks what the station had before.

@@ -12,7 +12,7 @@
 //! | A claim ends at the latest time at which at most `max_unheard_stations` are unheard. | [`Horizons::compute_bounds`] |
 //! | After a start, there is no claim until a state counts that names the new incarnation. | [`Horizons::review_progress`] |
 //! | A station with a loss is unheard until it has counted a *snapshot*: a state of every other member, each later than every loss among them. A revoked station is unheard until a snapshot under its revocation. | [`Horizons::find_snapshot`] |
-//! | A station of the first deployment is a *member*. A later one is from when it is known to have run, and signs receipts only once so many members know this that every claim hears one of them. | [`Horizons::may_admit`] |
+//! | A station of the first deployment is a *member*. A later one is from when it is known to have run, and signs receipts only once so many members know this that every claim hears one of them. So does one whose revocation is undone. | [`Horizons::may_admit`] |
 //!
 //! Each rule applies at two depths: to all headers, and to those within the retention. A claim that needs the second says
 //! `lacks_history`. Horizons are not stored, so a start leaves every other station unheard.
@@ -85,11 +85,17 @@ impl StateFacts {
 pub struct OtherStation {
     pub id: NodeId,
     /// See [`cairn_model::fleet::Fleet::later_stations`].
-    pub is_later: bool,
+    pub admission_limit: Option<usize>,
     pub is_admitted: bool,
-    /// See [`StationView::is_first_disk`].
+    /// It is a later station, and knows of no earlier disk or loss of its own.
     pub is_first_disk: bool,
     pub revocation_number: Option<u64>,
+}
+
+impl OtherStation {
+    pub fn is_later(&self) -> bool {
+        self.admission_limit.is_some()
+    }
 }
 
 /// This station and its manifest.
@@ -97,8 +103,8 @@ pub struct OtherStation {
 pub struct StationView<'a> {
     pub id: NodeId,
     pub incarnation: u32,
-    /// It is a later station, and knows of no earlier disk or loss of its own.
-    pub is_first_disk: bool,
+    /// Its [`OtherStation::admission_limit`], while it knows of no earlier disk or loss of its own.
+    pub first_disk_limit: Option<usize>,
     pub has_unindexed_packs: bool,
     pub max_unheard_count: usize,
     pub others: &'a [OtherStation],
@@ -111,7 +117,13 @@ impl StationView<'_> {
 
     /// Returns the stations that may have signed receipts, revoked or not.
     fn iter_counted(&self, progress: &ClaimProgress) -> impl Iterator<Item = &OtherStation> {
-        self.others.iter().filter(|station| !station.is_later || progress.has_started(station.id))
+        self.others.iter().filter(|station| !station.is_later() || progress.has_started(station.id))
+    }
+
+    /// Returns the unrevoked later stations that are not known to have run, each with its admission limit.
+    fn iter_unstarted(&self, progress: &ClaimProgress) -> impl Iterator<Item = (NodeId, usize)> {
+        let unstarted = self.iter_unrevoked().filter(|station| !progress.has_started(station.id));
+        unstarted.filter_map(|station| Some((station.id, station.admission_limit?)))
     }
 
     fn list_members(&self, progress: &ClaimProgress) -> PerStation<NodeId> {
@@ -226,8 +238,11 @@ impl Horizons {
         let mut states = collect_states(view.list_members(progress))?;
         let has_own_loss = progress.get_loss() == HeaderLoss::All;
         let loss_count = states.iter().filter(|(_, state)| state.has_loss()).count() + usize::from(has_own_loss);
-        if loss_count > 1 || loss_count > states.len() {
-            // All that knew of the start of some later station may have forgotten it.
+        let is_unsettled = |station: &&OtherStation| {
+            station.revocation_number.is_some_and(|it| progress.find_unsettled(station.id, it) == HeaderLoss::All)
+        };
+        if loss_count + view.iter_counted(progress).filter(is_unsettled).count() > 1 || loss_count > states.len() {
+            // All that knew of the start of some later station may have forgotten it, or be revoked.
             states = collect_states(view.iter_unrevoked().map(|station| station.id).collect())?;
         }
         // What two stations have lost may be in the packs of either.
@@ -259,10 +274,10 @@ impl Horizons {
             (None, state) => state.is_some(),
         };
         let unheard_count = view.iter_counted(progress).filter(|station| !is_covered(station)).count();
-        view.is_first_disk && !heard.is_empty() && unheard_count <= view.max_unheard_count
+        !heard.is_empty() && view.first_disk_limit.is_some_and(|limit| unheard_count <= limit)
     }
 
-    /// Returns whether this later station may begin to sign receipts: no station can claim without knowing that it has run.
+    /// Returns whether this later or readmitted station may begin to sign receipts: no station can claim without knowing that it has run.
     pub fn may_admit(&self, view: StationView, progress: &ClaimProgress) -> bool {
         let find_state = |station: NodeId| self.find_later_state(view, station);
         let witnesses = view.iter_unrevoked().filter(|station| station.is_admitted && find_state(station.id).is_some());
@@ -332,6 +347,12 @@ impl Horizons {
             }
         }
         horizons.sort_unstable_by_key(|(station, horizon)| (horizon.state_at, *station));
+        // A station may have been admitted unnoticed once more are unheard than its admission allowed for.
+        let last_index = horizons.len() - 1;
+        for (station, admission_limit) in view.iter_unstarted(progress) {
+            horizons.push((station, horizons[admission_limit.min(last_index)].1));
+        }
+        horizons.sort_by_key(|(_, horizon)| horizon.state_at);
         running_times.sort_unstable();
         let latest = horizons[view.max_unheard_count.min(horizons.len() - 1)].1.state_at.min(limits.now);
         // A higher `max_unheard_count` excuses silence, and not a header that two running stations may have saved.

@@ -17,7 +17,7 @@ use cairn_model::alias::AliasSet;
 use cairn_model::claim::{Incarnations, PeerSummary};
 use cairn_model::clock::{has_stepped, is_in_future};
 use cairn_model::completeness::ClaimBounds;
-use cairn_model::fleet::{NodeId, Role};
+use cairn_model::fleet::{Fleet, NodeId, Retractions, Role};
 use cairn_model::plan::Contact;
 use cairn_model::record::{Record, RecordKind};
 use prost::Message as _;
@@ -58,6 +58,8 @@ pub struct StateExchange {
     causality: Causality,
     /// The rules under which the states and `excused` hold.
     rules_digest: u64,
+    /// See [`find_membership_number`].
+    membership_number: u64,
     clock_read_at: Timestamp,
     /// See [`StationState::echoes`].
     echoes: BTreeMap<u32, Timestamp>,
@@ -111,13 +113,20 @@ fn list_other_stations(Services { context, ledger, .. }: &Services) -> PerStatio
     let unrevoked = fleet.iter_role(Role::Station).map(|station| (station, None));
     let stations = unrevoked.chain(fleet.iter_revoked_stations().map(|(station, number)| (station, Some(number))));
     let describe_station = |(id, revocation_number)| {
-        let is_later = fleet.later_stations.contains(&id);
-        let record = ledger.get_incarnations(id);
-        let is_admitted = !is_later || record.is_some_and(Incarnations::is_admitted);
-        let is_first_disk = is_later && record.is_some_and(Incarnations::is_first_disk);
-        OtherStation { id, is_later, is_admitted, is_first_disk, revocation_number }
+        let (admission_limit, record) = (fleet.later_stations.get(&id).copied(), ledger.get_incarnations(id));
+        let is_admitted = record.is_some_and(|record| record.is_admitted(id, fleet));
+        let is_first_disk = admission_limit.is_some() && record.is_some_and(Incarnations::is_first_disk);
+        OtherStation { id, admission_limit, is_admitted, is_first_disk, revocation_number }
     };
     stations.filter(|(station, _)| *station != context.id()).map(describe_station).collect()
+}
+
+/// Returns the number of the first manifest with every revocation and readmission of a station. No earlier state counts.
+fn find_membership_number(fleet: &Fleet) -> u64 {
+    let Retractions { revocation_numbers, readmission_numbers, .. } = &fleet.retractions;
+    let numbers = revocation_numbers.values().chain(readmission_numbers.values());
+    // The page of a revocation can come from a manifest that never was in force.
+    numbers.max().map_or(0, |number| fleet.manifest_number.min(*number))
 }
 
 /// Returns whether the author of `state` may know of a station or a revocation that this station's manifest lacks.
@@ -178,6 +187,7 @@ impl StateExchange {
             deferred: BTreeMap::new(),
             causality: Causality::default(),
             rules_digest: services.headers.compute_rules_digest(),
+            membership_number: find_membership_number(services.context.fleet()),
             clock_read_at: now,
             echoes: BTreeMap::new(),
             connected_stations: Vec::new(),
@@ -199,12 +209,14 @@ impl StateExchange {
         self.interval_ms = 0;
     }
 
-    /// Forgets the states if the clock has stepped back, or if the manifest has changed which headers a table keeps.
+    /// Forgets the states if the clock has stepped back, or if the manifest has changed the revoked stations or which headers
+    /// a table keeps.
     pub fn check_validity(&mut self, services: &mut Services) {
         let (now, rules_digest) = (services.context.now, services.headers.compute_rules_digest());
         let previous = std::mem::replace(&mut self.clock_read_at, now);
         let has_stepped_back = now < previous && has_stepped(previous, now);
-        if rules_digest == self.rules_digest && !has_stepped_back {
+        let membership_number = find_membership_number(services.context.fleet());
+        if (rules_digest, membership_number) == (self.rules_digest, self.membership_number) && !has_stepped_back {
             return;
         }
         let Self { mut horizons, deferred, causality, echoes, .. } = std::mem::replace(self, Self::new(services));
@@ -249,7 +261,7 @@ impl StateExchange {
         let mut progress = ClaimProgress::default();
         let is_recovering = ledger.get_incarnations(station).is_none_or(Incarnations::is_recovering);
         progress.set_loss(if is_recovering { HeaderLoss::All } else { HeaderLoss::decode_value(state.confirmed_loss) });
-        progress.insert_started(context.fleet().later_stations.iter().copied().filter(|it| *it != context.id()));
+        progress.insert_started(context.fleet().later_stations.keys().copied().filter(|it| *it != context.id()));
         // The state is later than all that this station knew when it signed the echoed one.
         let covered_at = state.echoes.values().next().map(|echo| echo.saturating_sub_unsigned(state.lag_ms));
         (covered_at.map(|time| self.causality.collect_known(time)).unwrap_or_default(), progress)
@@ -269,12 +281,8 @@ impl StateExchange {
             return;
         };
         let may_lack_retired = archive.may_lack_retired(context, &state.retired_rounds);
-        // The digest lacks the revocation of a station whose index is contested.
-        let fleet = context.fleet();
-        let precedes_revocation =
-            fleet.iter_revoked_stations().any(|(_, number)| state.manifest_number < number.min(fleet.manifest_number));
         if state.rules_digest != self.rules_digest
-            || precedes_revocation
+            || state.manifest_number < self.membership_number
             || (may_lack_retired && !lists_retired(&state.retired_rounds))
         {
             return;
@@ -311,7 +319,7 @@ impl StateExchange {
     /// Notes which stations have run, and under which incarnations. A state names a later station only once the disk has its start.
     fn update_incarnations(&mut self, archive: &mut Archive, services: &Services, others: &[OtherStation]) {
         let Services { context, ledger, .. } = services;
-        let started = others.iter().filter(|it| it.is_later && ledger.get_incarnations(it.id).is_some());
+        let started = others.iter().filter(|it| it.is_later() && ledger.get_incarnations(it.id).is_some());
         archive.update_progress(|progress| progress.insert_started(started.map(|station| station.id)));
         let mut is_change =
             self.causality.set_incarnation(context.id(), get_short_incarnation(archive.incarnations()), context.now);
@@ -322,7 +330,7 @@ impl StateExchange {
             }
             let is_named = !is_rolled_back
                 && station.revocation_number.is_none()
-                && (!station.is_later || archive.has_stored_start(station.id));
+                && (!station.is_later() || archive.has_stored_start(station.id));
             let incarnation = ledger.get_incarnations(station.id).and_then(get_short_incarnation);
             is_change |= self.causality.set_incarnation(station.id, incarnation.filter(|_| is_named), context.now);
         }
@@ -338,7 +346,7 @@ impl StateExchange {
         self.connected_stations.clear();
         self.connected_stations.extend(connected.map(|station| u32::from(station.0)));
         let (others, max_unheard_count) = (list_other_stations(services), fleet.max_unheard_stations);
-        let is_later = fleet.later_stations.contains(&id);
+        let admission_limit = fleet.later_stations.get(&id).copied();
         archive.check_repair(self.rules_digest);
         self.update_incarnations(archive, services, &others);
         let is_known = |_: &NodeId, (state, _): &mut (StationState, _)| !has_unknown_manifest(&services.context, state);
@@ -351,7 +359,7 @@ impl StateExchange {
         let view = StationView {
             id,
             incarnation: get_short_incarnation(archive.incarnations()).expect("a station has an incarnation"),
-            is_first_disk: is_later && archive.incarnations().is_first_disk(),
+            first_disk_limit: admission_limit.filter(|_| archive.incarnations().is_first_disk()),
             has_unindexed_packs: archive.has_unindexed_packs(),
             max_unheard_count,
             others: &others,
@@ -361,7 +369,7 @@ impl StateExchange {
         if has_compared {
             archive.update_progress(|progress| self.horizons.review_progress(view, progress));
             if !archive.is_admitted(&services.context) && self.horizons.may_admit(view, archive.claim_progress()) {
-                archive.record_admission();
+                archive.record_admission(&services.context);
             }
         }
         let limits = HorizonLimits {

@@ -166,9 +166,9 @@ pub struct MemberEntry {
     /// may have periods without a name.
     #[prost(bool, tag = "8")]
     is_republished: bool,
-    /// See [`Fleet::later_stations`].
-    #[prost(bool, tag = "9")]
-    is_later_station: bool,
+    /// For one of [`Fleet::later_stations`], the number of the manifest that enrolled it. Otherwise 0.
+    #[prost(uint64, tag = "9")]
+    enrolment_number: u64,
     /// The last values of `address` before the current one, oldest first. Peers still listen for the node there, because
     /// a mistyped address could otherwise close the only link over which its correction can arrive.
     #[prost(string, repeated, tag = "12")]

@@ -124,12 +124,14 @@ impl Operator {
     }
 
     /// Takes the enrolled stations for the first deployment, unless the fleet has a plan or has been published.
-    pub fn mark_first_deployment(&mut self) -> Result<()> {
+    /// Returns whether that has changed the manifest.
+    pub fn mark_first_deployment(&mut self) -> Result<bool> {
         let mut manifest = self.manifest.clone();
-        if self.get_plan_number() == 0 && self.has_root_key() && manifest.mark_first_deployment() {
+        let is_change = self.get_plan_number() == 0 && self.has_root_key() && manifest.mark_first_deployment();
+        if is_change {
             self.commit_manifest(manifest, self.choose_manifest_number())?;
         }
-        Ok(())
+        Ok(is_change)
     }
 
     /// Stations get all of the plan, and every other node its own contacts.

@@ -118,7 +118,11 @@ impl Scenario {
             retractions: Retractions::default(),
             header_format: cairn_model::header_codec::GROUPED_HEADER_FORMAT,
             max_unheard_stations: self.settings.max_unheard_stations,
-            later_stations: self.iter_role(Role::Station).filter(|node| self.find_enrolment_s(*node) > 0.0).collect(),
+            later_stations: self
+                .iter_role(Role::Station)
+                .filter(|node| self.find_enrolment_s(*node) > 0.0)
+                .map(|node| (node, self.settings.max_unheard_stations))
+                .collect(),
             manifest_number: 0,
             claim_blocker: None,
         }

@@ -317,8 +317,22 @@ fn station_that_is_enrolled_behind_a_cut_signs_nothing_until_the_others_know_of_
     for station in [1, 2] {
         scenario = add_fault(scenario, get_station(station), 1500.0..5000.0, FaultKind::LateManifest);
     }
-    // Two disks hold these hazards, so only their release shows whether the second station has signed.
-    let outcomes = simulate_scenario(&scenario, &SimulationOptions::default()).unwrap().run.outcomes;
+    assert_unsaved_until_reconnection(&scenario);
+}
+
+#[test]
+fn station_that_is_readmitted_behind_a_cut_signs_nothing_until_the_others_know_of_it() {
+    let mut scenario = cut_link(build_fleet(4, &[(0, 1), (1, 3), (0, 2)], 7000.0), 0, 1, 1500.0..5000.0);
+    scenario = add_fault(scenario, get_station(2), 900.0..2000.0, FaultKind::Revoke);
+    for station in [1, 3] {
+        scenario = add_fault(scenario, get_station(station), 1500.0..5000.0, FaultKind::LateManifest);
+    }
+    assert_unsaved_until_reconnection(&scenario);
+}
+
+/// Two disks hold the hazards from 1,600 s to 5,000 s, so only their release shows whether the second station has signed.
+fn assert_unsaved_until_reconnection(scenario: &Scenario) {
+    let outcomes = simulate_scenario(scenario, &SimulationOptions::default()).unwrap().run.outcomes;
     for (observation, outcome) in scenario.observations.iter().zip(outcomes) {
         if (1600.0..5000.0).contains(&observation.time_s) {
             assert!(outcome.saved.to_seconds() < 5000.0 && outcome.released.to_seconds() > 5000.0, "{outcome:?}");
@@ -336,6 +350,16 @@ fn enrolments_beside_a_dead_station_stop_no_robot_whether_or_not_a_new_station_s
         Checks::simulate(&scenario).assert_results(1000.0..FOREVER, true);
         Checks::simulate(&add_later_station(scenario, &[0], 2000.0).0).assert_results(1000.0..FOREVER, true);
     }
+}
+
+#[test]
+fn first_disk_beside_a_dead_station_stays_heard_after_a_corruption_and_a_retraction() {
+    let scenario =
+        add_fault(build_fleet(3, &list_ring_links(3), 6000.0), get_station(1), 900.0..FOREVER, FaultKind::Kill);
+    let (mut scenario, station) = add_later_station(scenario, &[0, 2], 1500.0);
+    scenario = add_fault(scenario, station, 2000.0..FOREVER, FaultKind::Corrupt { payload_count: 5 });
+    scenario = add_fault(scenario, ROVER, 3500.0..FOREVER, FaultKind::Retract { age_s: 100.0 });
+    Checks::simulate(&scenario).assert_results(5000.0..FOREVER, true);
 }
 
 #[test]

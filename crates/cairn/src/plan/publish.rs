@@ -178,6 +178,10 @@ async fn send_plan(client: &Client, operator: &mut Operator, draft: PlanDraft) -
         );
     }
     let previous_number = operator.get_plan_number();
+    let has_manifest = recipient.get_status().manifest_number == operator.get_manifest_number();
+    if operator.mark_first_deployment()? && has_manifest {
+        recipient.send_records(&operator.list_manifest_records()).await.context("no plan was signed")?;
+    }
     operator.sign_plan(draft)?;
     let sent = recipient.send_records(&operator.list_plan_records()).await;
     let status = sent.context("the plan is signed but not sent; retry with `cairn fleet publish`")?;

@@ -97,7 +97,7 @@ impl Setup {
         let listed = (0..self.station_count).filter(|it| *it != index && (station.has_change || !self.is_later(*it)));
         let others = PerStation::from_iter(listed.map(|other| OtherStation {
             id: NodeId(other as u16),
-            is_later: self.is_later(other),
+            admission_limit: self.is_later(other).then_some(self.max_unheard_count),
             is_admitted: !self.is_later(other) || station.records[other].is_admitted,
             is_first_disk: self.is_later(other) && station.records[other].named_disks.count_ones() == 1,
             revocation_number: (!self.is_linked(station, other)).then_some(1),
@@ -106,7 +106,8 @@ impl Setup {
         evaluate(StationView {
             id: NodeId(index as u16),
             incarnation: own.incarnation,
-            is_first_disk: self.is_later(index) && own.named_disks.count_ones() == 1,
+            first_disk_limit: (self.is_later(index) && own.named_disks.count_ones() == 1)
+                .then_some(self.max_unheard_count),
             has_unindexed_packs: false,
             max_unheard_count: self.max_unheard_count,
             others: &others,

@@ -11,14 +11,26 @@ const OTHERS: [OtherStation; 2] = [create_station(PEERS[0]), create_station(PEER
 const VIEW: StationView = StationView {
     id: OWN,
     incarnation: 7,
-    is_first_disk: false,
+    first_disk_limit: None,
     has_unindexed_packs: false,
     max_unheard_count: 1,
     others: &OTHERS,
 };
 
 const fn create_station(id: NodeId) -> OtherStation {
-    OtherStation { id, is_later: false, is_admitted: true, is_first_disk: false, revocation_number: None }
+    OtherStation { id, admission_limit: None, is_admitted: true, is_first_disk: false, revocation_number: None }
+}
+
+fn create_state(loss: HeaderLoss) -> StateFacts {
+    let mut progress = ClaimProgress::default();
+    progress.set_loss(loss);
+    StateFacts {
+        horizon: Horizon { state_at: NOW, due_at: NOW },
+        incarnations: [OWN, PEERS[0], PEERS[1]].map(|station| (station, 7)).into_iter().collect(),
+        progress,
+        has_unindexed_packs: false,
+        old_until: OLD_UNTIL,
+    }
 }
 
 /// Each of `states` is an author, its loss, and what this station lacks of its state. Returns `since` and the unheard stations.
@@ -26,15 +38,7 @@ fn compute_claim(own_loss: HeaderLoss, states: &[(NodeId, HeaderLoss, HeaderLoss
     let (mut horizons, mut progress) = (Horizons::default(), ClaimProgress::default());
     progress.set_loss(own_loss);
     for (author, loss, lacking) in states {
-        let mut state = StateFacts {
-            horizon: Horizon { state_at: NOW, due_at: NOW },
-            incarnations: [OWN, PEERS[0], PEERS[1]].map(|station| (station, 7)).into_iter().collect(),
-            progress: ClaimProgress::default(),
-            has_unindexed_packs: false,
-            old_until: OLD_UNTIL,
-        };
-        state.progress.set_loss(*loss);
-        let state = Arc::new(state);
+        let state = Arc::new(create_state(*loss));
         horizons.add_state(*author, &state, &mut progress);
         horizons.count_state(*author, &state, *lacking);
     }
@@ -59,4 +63,22 @@ fn wiped_station_lacks_history_until_it_has_the_old_headers_of_every_other() {
     assert_eq!(compute_claim(HeaderLoss::All, &[whole]), None);
     assert_eq!(claim_beside(HeaderLoss::History), Some((OLD_UNTIL, vec![])));
     assert_eq!(claim_beside(HeaderLoss::None), Some((UNLIMITED_SINCE, vec![])));
+}
+
+#[test]
+fn station_that_silent_or_revoked_ones_may_have_admitted_is_unheard() {
+    for (revocation_number, admission_limit, max_unheard_count, has_claim) in
+        [(Some(1), 1, 1, false), (None, 1, 2, false), (None, 2, 2, true), (None, 1, 3, true)]
+    {
+        let [first, second] = [3, 4].map(|index| OtherStation { revocation_number, ..create_station(NodeId(index)) });
+        let later = OtherStation { admission_limit: Some(admission_limit), ..create_station(NodeId(5)) };
+        let view = StationView { others: &[OTHERS[0], first, second, later], max_unheard_count, ..VIEW };
+        let (mut horizons, mut progress) = (Horizons::default(), ClaimProgress::default());
+        let state = Arc::new(create_state(HeaderLoss::None));
+        horizons.add_state(PEERS[0], &state, &mut progress);
+        horizons.count_state(PEERS[0], &state, HeaderLoss::None);
+        horizons.review_progress(view, &mut progress);
+        let bounds = horizons.compute_bounds(view, &progress, LIMITS);
+        assert_eq!(bounds.is_some(), has_claim, "{revocation_number:?}, {admission_limit}, {max_unheard_count}");
+    }
 }

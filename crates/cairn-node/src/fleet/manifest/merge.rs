@@ -237,7 +237,7 @@ impl MemberEntry {
     pub(super) fn merge_values(&mut self, other: Self, precedence: Precedence) {
         self.set_publication(self.publication().merge_state(other.publication()));
         self.is_republished |= other.is_republished;
-        self.is_later_station &= other.is_later_station;
+        self.enrolment_number = self.enrolment_number.min(other.enrolment_number);
         self.merge_change_numbers(&other);
         let is_key_later = if self.key_number == 0 && other.key_number == 0 {
             // The first release only appends keys, so the longer list is the later one.

@@ -15,7 +15,7 @@ impl Manifest {
     /// number of the previous fleet.
     pub fn start_import(&mut self, change_number: u64) {
         (self.settings.succession_number, self.settings.import_number) = (change_number, 0);
-        self.members.iter_mut().for_each(|member| member.is_later_station = false);
+        self.members.iter_mut().for_each(|member| member.enrolment_number = 0);
     }
 
     pub fn finish_import(&mut self, change_number: u64) {

@@ -83,8 +83,14 @@ impl OperatorView {
                 }
             }
         }
+        for fault in scenario.faults.iter().filter(|it| it.kind == FaultKind::Revoke && scenario.changes_stations(it)) {
+            let undone_s =
+                fault.end_s.filter(|end_s| *end_s <= signed_s && !fleet.nodes[fault.node.index()].is_revoked);
+            let readmission = undone_s.map(|end_s| (fault.node, scenario.compute_manifest_number(end_s)));
+            fleet.retractions.readmission_numbers.extend(readmission);
+        }
         fleet.nodes.truncate(node_count);
-        fleet.later_stations.retain(|station| station.index() < node_count);
+        fleet.later_stations.retain(|station, _| station.index() < node_count);
         self.manifest_faults = faults;
         self.fleet = Arc::new(fleet);
         Some(self.fleet.clone())
