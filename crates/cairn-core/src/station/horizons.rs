@@ -60,6 +60,8 @@ pub struct StateFacts {
     /// The author's own incarnation, and those that the state is later than.
     pub incarnations: PerStation<(NodeId, u32)>,
     pub progress: ClaimProgress,
+    /// Whether `progress` has every later station that the author knows to have run. Release 0.5.0 lists none.
+    pub lists_starts: bool,
     /// The author's object store may have more than the state lists.
     pub has_unindexed_packs: bool,
     /// No header that the author holds or lacks outside the retention was captured later.
@@ -241,7 +243,10 @@ impl Horizons {
         let is_unsettled = |station: &&OtherStation| {
             station.revocation_number.is_some_and(|it| progress.find_unsettled(station.id, it) == HeaderLoss::All)
         };
-        if loss_count + view.iter_counted(progress).filter(is_unsettled).count() > 1 || loss_count > states.len() {
+        if loss_count + view.iter_counted(progress).filter(is_unsettled).count() > 1
+            || loss_count > states.len()
+            || !states.iter().all(|(_, state)| state.lists_starts)
+        {
             // All that knew of the start of some later station may have forgotten it, or be revoked.
             states = collect_states(view.iter_unrevoked().map(|station| station.id).collect())?;
         }
@@ -346,13 +351,20 @@ impl Horizons {
                 }
             }
         }
-        horizons.sort_unstable_by_key(|(station, horizon)| (horizon.state_at, *station));
         // A station may have been admitted unnoticed once more are unheard than its admission allowed for.
-        let last_index = horizons.len() - 1;
+        let counted_count = horizons.len();
         for (station, admission_limit) in view.iter_unstarted(progress) {
-            horizons.push((station, horizons[admission_limit.min(last_index)].1));
+            let mut witnessed = PerStation::from_iter(horizons[..counted_count].iter().map(|(witness, horizon)| {
+                if self.find_counted(*witness, depth).is_none_or(|it| it.lists_starts) {
+                    *horizon
+                } else {
+                    Horizon::NONE
+                }
+            }));
+            witnessed.sort_unstable();
+            horizons.push((station, witnessed[admission_limit.min(counted_count - 1)]));
         }
-        horizons.sort_by_key(|(_, horizon)| horizon.state_at);
+        horizons.sort_unstable_by_key(|(station, horizon)| (horizon.state_at, *station));
         running_times.sort_unstable();
         let latest = horizons[view.max_unheard_count.min(horizons.len() - 1)].1.state_at.min(limits.now);
         // A higher `max_unheard_count` excuses silence, and not a header that two running stations may have saved.

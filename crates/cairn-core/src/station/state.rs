@@ -29,6 +29,7 @@ use super::horizons::{Horizon, HorizonLimits, Horizons, OtherStation, PerStation
 use super::topology::Topology;
 use crate::context::Context;
 use crate::durability::archive::{Archive, ClaimProgress, HeaderLoss, StateScope};
+use crate::durability::ledger::ReceiptLedger;
 use crate::services::{RecordChange, Services};
 use crate::timer::Timer;
 
@@ -250,18 +251,17 @@ impl StateExchange {
         }
     }
 
-    /// Returns the incarnations and the progress that a state of release 0.5.0 stands for. Its author counts every station
-    /// of its manifest, and may have taken itself for repaired without proof.
+    /// Returns the incarnations and the progress that a state of release 0.5.0 stands for. Its author
+    /// may have taken itself for repaired without proof.
     fn convert_previous_state(
         &self,
-        Services { context, ledger, .. }: &Services,
+        ledger: &ReceiptLedger,
         station: NodeId,
         state: &StationState,
     ) -> (PerStation<(NodeId, u32)>, ClaimProgress) {
         let mut progress = ClaimProgress::default();
         let is_recovering = ledger.get_incarnations(station).is_none_or(Incarnations::is_recovering);
         progress.set_loss(if is_recovering { HeaderLoss::All } else { HeaderLoss::decode_value(state.confirmed_loss) });
-        progress.insert_started(context.fleet().later_stations.keys().copied().filter(|it| *it != context.id()));
         // The state is later than all that this station knew when it signed the echoed one.
         let covered_at = state.echoes.values().next().map(|echo| echo.saturating_sub_unsigned(state.lag_ms));
         (covered_at.map(|time| self.causality.collect_known(time)).unwrap_or_default(), progress)
@@ -289,7 +289,7 @@ impl StateExchange {
         }
         let (incarnations, mut progress) = match state.progress.clone() {
             Some(progress) => (state.collect_incarnations(), progress),
-            None => self.convert_previous_state(services, station, &state),
+            None => self.convert_previous_state(&services.ledger, station, &state),
         };
         if is_rolled_back(services, station) {
             progress.record_loss();
@@ -303,6 +303,7 @@ impl StateExchange {
             incarnations,
             old_until: state.old_until.unwrap_or(state_at),
             progress,
+            lists_starts: state.progress.is_some(),
             has_unindexed_packs: state.has_unindexed_packs,
         });
         archive.update_progress(|progress| self.horizons.add_state(station, &facts, progress));

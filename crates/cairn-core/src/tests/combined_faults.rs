@@ -5,6 +5,7 @@ mod disk_errors;
 mod failed_writes;
 mod header_repairs;
 mod old_backups;
+mod previous_states;
 mod restored_stations;
 mod retired_receipts;
 mod station_losses;

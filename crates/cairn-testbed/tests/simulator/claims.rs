@@ -552,3 +552,13 @@ fn full_station_keeps_claiming_after_streams_have_retired_without_it() {
 fn full_station_keeps_claiming_after_streams_have_retired_during_its_downtime() {
     check_full_station_with_retired_streams(Some(2500.0..6000.0));
 }
+
+/// A limit, which journal/claims-without-guesses.md explains: to every running node, this is a restart beside a dead station.
+#[test]
+#[should_panic(expected = "omits the hazard of")]
+fn claim_omits_what_a_dead_station_saved_with_one_that_was_rolled_back_unnoticed() {
+    let scenario =
+        cut_link(cut_link(build_fleet(3, &list_ring_links(3), 6000.0), 2, 0, 1500.0..3100.0), 2, 1, 1500.0..3100.0);
+    let scenario = add_fault(scenario, get_station(0), 3000.0..FOREVER, FaultKind::Kill);
+    Checks::simulate(&add_fault(scenario, get_station(1), 3000.0..3100.0, FaultKind::Rollback { age_s: 1450.0 }));
+}

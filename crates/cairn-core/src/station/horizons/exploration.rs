@@ -195,6 +195,7 @@ impl World {
             horizon: Horizon { state_at: self.get_time(), due_at: self.get_time() },
             incarnations: named.map(|(known, index)| (NodeId(index), known.incarnation)).collect(),
             progress: progress.clone(),
+            lists_starts: true,
             has_unindexed_packs: false,
             old_until: 0,
         };

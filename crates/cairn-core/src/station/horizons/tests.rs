@@ -28,6 +28,7 @@ fn create_state(loss: HeaderLoss) -> StateFacts {
         horizon: Horizon { state_at: NOW, due_at: NOW },
         incarnations: [OWN, PEERS[0], PEERS[1]].map(|station| (station, 7)).into_iter().collect(),
         progress,
+        lists_starts: true,
         has_unindexed_packs: false,
         old_until: OLD_UNTIL,
     }

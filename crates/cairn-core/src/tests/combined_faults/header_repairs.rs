@@ -12,7 +12,7 @@ fn run_later_contact(left: &mut Harness, right: &mut Harness) {
 }
 
 /// Returns three stations without a loss. The third has states in which the others did not hear each other.
-fn create_separated_stations() -> [Harness; 3] {
+pub(super) fn create_separated_stations() -> [Harness; 3] {
     let [mut first, mut second, mut third] = create_three_stations();
     for _ in 0..2 {
         run_later_contact(&mut first, &mut second);
