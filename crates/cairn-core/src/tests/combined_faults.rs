@@ -27,7 +27,7 @@ const THIRD_STATION: NodeId = NodeId(5);
 const HOUR_MS: i64 = 3_600_000;
 
 /// Links two nodes for a few seconds. They exchange messages, and no payloads.
-fn run_contact(left: &mut Harness, right: &mut Harness) {
+pub fn run_contact(left: &mut Harness, right: &mut Harness) {
     run_lossy_contact(left, right, |_| false);
 }
 

@@ -212,7 +212,9 @@ fn receipts_of_a_readmitted_station_count_only_once_it_has_confirmed_its_disk() 
     station.advance_clock(1000);
     let find_record = |station: &Harness| {
         let mut records = station.entries.values().filter_map(|value| Record::parse(value.clone()).ok());
-        records.find(|record| record.key.kind == RecordKind::INCARNATIONS).unwrap()
+        records
+            .find(|record| (record.key.kind, record.key.author) == (RecordKind::INCARNATIONS, SECOND_STATION))
+            .unwrap()
     };
     let incarnation = station.find_own_record::<Incarnations>(RecordKind::INCARNATIONS).unwrap().valid[0];
     let mut robot = Harness::new(ROBOT);
@@ -228,6 +230,12 @@ fn receipts_of_a_readmitted_station_count_only_once_it_has_confirmed_its_disk() 
         change_fleet(harness, false);
     }
     assert_eq!(count_released(&robot), 0);
+    robot.pass_record(SATELLITE, &find_record(&station));
+    assert_eq!(count_released(&robot), 0, "the other station has yet to admit it");
+    let mut witness = Harness::new(STATION);
+    witness.config.fleet = station.config.fleet.clone();
+    witness.restart_node();
+    super::combined_faults::run_contact(&mut station, &mut witness);
     robot.pass_record(SATELLITE, &find_record(&station));
     assert_eq!(count_released(&robot), 1);
 }

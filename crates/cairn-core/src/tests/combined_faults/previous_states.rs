@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use cairn_model::Timestamp;
 use cairn_model::alias::EncodedAliasSet;
+use prost::Message as _;
 
 use super::header_repairs::create_separated_stations;
 use super::*;
@@ -40,7 +41,11 @@ fn start_station(change_fleet: impl FnOnce(&mut cairn_model::fleet::Fleet)) -> H
 
 /// Passes a current state of `author`, after `change`. Returns whether the station then claims through its time.
 fn pass_state(station: &mut Harness, author: NodeId, change: impl FnOnce(&mut PreviousState)) -> bool {
-    let own: PreviousState = station.find_own_record(RecordKind::STATION_STATE).unwrap();
+    let parse_state = |message: &Message| {
+        let Message::Record(bytes) = message else { return None };
+        Record::parse(bytes.clone()).ok().filter(|record| record.key.kind == RecordKind::STATION_STATE)
+    };
+    let own = PreviousState::decode(station.sent.iter().rev().find_map(parse_state).unwrap().body()).unwrap();
     let (signed_at, echoes) = (station.now, [(STATION.0.into(), own.signed_at)].into());
     let mut state = PreviousState { signed_at, echoes, clock_lead_ms: Some(0), ..own };
     change(&mut state);
