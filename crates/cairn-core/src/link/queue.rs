@@ -474,6 +474,10 @@ impl SendQueue {
     }
 
     pub fn retry_deferred(&mut self, now: Timestamp) {
+        // A receiver that is still full refuses a short offer, which defers the rest again without listing it.
+        if self.space_limits.iter().any(Option::is_some) {
+            self.offer_entry_limit = 0;
+        }
         self.space_limits.fill(None);
         self.refused.clear();
         for mut ranked in std::mem::take(&mut self.deferred) {

@@ -137,6 +137,27 @@ fn retries_do_not_restart_the_search_for_a_first_payload_that_a_full_peer_accept
 }
 
 #[test]
+fn retry_offers_a_full_peer_only_a_few_of_the_refused_payloads() {
+    let mut satellite = Harness::new(SATELLITE);
+    let contact = create_contact(SECOND_ROBOT, SATELLITE, [0, 900_000], 10_000_000_000);
+    satellite.pass_event(Event::PlanChanged { plan: Arc::new(ContactPlan::new(vec![contact])) });
+    let demand = store_demanded_items(&mut satellite, 300);
+    satellite.open_link(SECOND_ROBOT);
+    pass_demand(&mut satellite, &demand);
+    let mut entry_counts = Vec::new();
+    for _ in 0..60 {
+        for message in std::mem::take(&mut satellite.sent) {
+            let Message::Offer(offer) = message else { continue };
+            entry_counts.push(offer.entries.len());
+            let statuses = vec![OfferStatus::NoSpace.into(); offer.entries.len()];
+            satellite.pass_message(SECOND_ROBOT, Message::Reply(Reply { statuses, ..Reply::default() }));
+        }
+        satellite.advance_clock(1000);
+    }
+    assert!(entry_counts.len() > 5 && entry_counts.iter().all(|count| *count <= entry_counts[0]), "{entry_counts:?}");
+}
+
+#[test]
 fn budget_is_outdated_once_another_contact_describes_the_link() {
     let mut config = Harness::new(ROBOT).config;
     let contacts = [([1_000_000, 2_000_000], 64_000), ([2_000_000, 9_000_000], 8_000_000)];
