@@ -1,7 +1,7 @@
 <?xml version="1.0"?>
 <package format="3">
   <name>cairn_ros</name>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <description>Connects a robot's Cairn node to ROS 2: position, planned path, observations, and a keepout mask</description>
   <maintainer email="cairn@example.org">The Cairn project</maintainer>
   <license>MIT</license>

@@ -2,7 +2,7 @@ from setuptools import setup
 
 setup(
     name="cairn_ros",
-    version="0.5.0",
+    version="0.6.0",
     description="Connects a robot's Cairn node to ROS 2",
     license="MIT",
     packages=["cairn_ros"],
