@@ -27,5 +27,4 @@ Before its wipe that station sent 16 spare copies in place of 30. An untested gu
 
 **Not measured.** Random scenarios with twelve stations, and each fix by itself.
 
-**Control bytes.** In `state_and_control_traffic_do_not_grow_with_restarts`, a station sends its satellite 14,269 bytes per period over 12 periods, and 22,083 over 48, which exceeds that test's ratio of 1.5. The cause is not found.
-Switching off the wait, the flag's value, the urgent records or the urgent announcements of robots or stations leaves that within 6 bytes. Without the satellite's urgent announcement it is 26,244, and with all of them off 26,238.
+**Later findings.** The rise of control bytes in one test had [an older cause](retries-list-whole-queue.md). One cause of lost observations was [a satellite's custody of new uploads](presumed-risk-fills-satellite.md), which the figures above precede.

@@ -84,7 +84,7 @@ fn scenarios_that_once_failed_have_no_violation() {
 fn silent_remaining_station_causes_no_violation_at_any_run_seed() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/regressions/141123-silent-remaining-station");
     let find_violations = |seed| Trial { seed, scenario: Scenario::load(&directory).unwrap() }.find_violations(None);
-    assert_eq!((1..=8).into_par_iter().flat_map_iter(find_violations).collect::<Vec<_>>(), []);
+    assert_eq!((1..=24).into_par_iter().flat_map_iter(find_violations).collect::<Vec<_>>(), []);
 }
 
 /// Every station that holds these observations is wiped, and the last route leads through a second robot.
