@@ -207,6 +207,40 @@ def test_terraces_of_rounded_heights_are_passable_and_a_lake_among_them_is_not(s
     assert site.read_costs([(60, 90), (50, 90), (70, 90)]).tolist() == [UNKNOWN_COST] * 3
 
 
+def find_known_cells(path, heights):
+    """Return the cells of 1 m that the tiles of `heights`, rounded to 0.1 m, know."""
+    tiles = derive_tiles(write_raster(path, np.round(heights + create_flat_heights(*heights.shape), 1)))
+    is_known = np.zeros(heights.shape, bool)
+    is_known[tuple(np.array(~ORIGIN @ list_known_centres(tiles), int)[::-1])] = True
+    return is_known
+
+
+@pytest.mark.parametrize("lake_count", [2, 3])
+def test_lakes_one_rounding_step_apart_are_no_terraces(tmp_path, lake_count):
+    ys, xs = np.indices((250, 240))
+    heights, is_lake = xs * 0.01, np.zeros(xs.shape, bool)
+    for index in range(lake_count):
+        is_inside = np.hypot(xs - 100 - 10 * index, ys - 45 - 80 * index) < 30
+        heights[is_inside] = 0.7 + 0.1 * index
+        is_lake |= is_inside
+    is_known = find_known_cells(tmp_path / "a.tif", heights)
+    assert not is_known[is_lake].any()
+    assert is_known[:, np.r_[10:60, 160:230]].all()
+
+
+@pytest.mark.parametrize("is_transposed", [False, True])
+@pytest.mark.parametrize(("centre_x", "radius_m"), [(178, 50), (192, 50), (150, 26), (380, 188)])
+def test_lake_across_the_edge_of_a_block_is_unknown(tmp_path, centre_x, radius_m, is_transposed):
+    """The raster is split at column 150, or at 200 and 400."""
+    ys, xs = np.indices((240, 300 if radius_m < 100 else 600))
+    is_lake = np.hypot(xs - centre_x, ys - 120) < radius_m
+    heights = np.where(is_lake, centre_x - radius_m, xs) * 0.005
+    is_known = find_known_cells(tmp_path / "a.tif", heights.T if is_transposed else heights)
+    is_known = is_known.T if is_transposed else is_known
+    assert not is_known[is_lake].any()
+    assert is_known[:, np.r_[15:45, -25:-15]].all()
+
+
 def test_tiles_ignore_overviews(tmp_path):
     path, transform = tmp_path / "a.tif", ORIGIN @ Affine.scale(0.25)
     with rasterio.open(write_raster(path, create_flat_heights(80, 80), transform), "r+") as dataset:
@@ -365,6 +399,15 @@ def test_node_lists_an_older_coarse_tile_that_is_finer(site):
     for age_h, tiles in zip((2, 1), create_coarse_surveys(site), strict=True):
         site.put_tiles(tiles, age_h)
     assert len(site.client.query_area(geometry=site.build_polygon(40, 40, 80, 80)).observations) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a footprint includes the partly measured cells")
+def test_node_lists_a_survey_under_a_newer_raster_with_missing_pixels(site):
+    site.put_raster(create_flat_heights(40, 40), 48)
+    is_missing = np.random.default_rng(0).random((600, 600)) < 0.03
+    site.put_raster(np.where(is_missing, np.nan, create_flat_heights(600, 600)), 1, 0.1, (-10, -10))
+    tiles = site.client.query_area(geometry=site.build_polygon(2, 2, 38, 38)).observations
+    assert START - timedelta(hours=48) in {tile.captured_at for tile in tiles}
 
 
 @pytest.mark.parametrize("steps_m", [(2, 2), (1.7, 1.7), (0.3, 2.2)])

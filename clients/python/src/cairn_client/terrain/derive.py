@@ -19,7 +19,7 @@ from scipy.spatial import Delaunay, KDTree, QhullError
 
 from .datum import fit_local_frame
 from .footprint import Footprint
-from .lakes import MAX_LAKE_WINDOW_COUNT, find_lakes
+from .lakes import MAX_LAKE_WINDOW_COUNT, LakeFinder
 from .partition import Mask, iter_parts
 from .resample import Axis, read_cells
 from .slopes import compute_min_slopes_deg, compute_slopes_deg
@@ -111,15 +111,23 @@ def iter_raster_tiles(
     axes = Axis(dataset.height, row_count), Axis(dataset.width, column_count)
     transform = dataset.transform @ Affine.scale(dataset.width / column_count, dataset.height / row_count)
     margin = MAX_LAKE_WINDOW_COUNT
-    for (top, bottom), (left, right) in itertools.product(split_evenly(row_count), split_evenly(column_count)):
+    lakes, deferred_blocks = LakeFinder(), list[tuple[tuple[int, int], ...]]()
+
+    def iter_tiles(block: tuple[tuple[int, int], ...], may_defer: bool) -> Iterator[DerivedTile]:
+        (top, bottom), (left, right) = block
         rows = range(max(top - margin, 0), min(bottom + margin, row_count))
         columns = range(max(left - margin, 0), min(right + margin, column_count))
         missing_shares, heights, lows, highs = read_cells(dataset, axes, rows, columns, metres_per_unit)
         if np.isnan(heights).all():
-            continue
+            return
         elevation = Raster(heights, transform @ Affine.translation(columns.start, rows.start), crs_wkt)
         to_metres = fit_metric_transform(elevation)
-        is_lake = find_lakes(lows, highs, measure_cell_m(to_metres))
+        interior = np.s_[top - rows.start : bottom - rows.start, left - columns.start : right - columns.start]
+        corner = rows.start, columns.start
+        is_lake, is_final = lakes.find_lakes(lows, highs, measure_cell_m(to_metres), corner, interior)
+        if may_defer and not is_final:
+            deferred_blocks.append(block)
+            return
         slopes_deg = compute_slopes_deg(heights, to_metres)
         is_known = np.isfinite(slopes_deg) & (missing_shares == 0)
         # The mean of a partly measured cell is off its centre, which can flatten the slopes of its neighbours.
@@ -128,8 +136,13 @@ def iter_raster_tiles(
         slopes_deg[is_lake] = np.nan
         elevation = replace(elevation, values=np.where(is_known | is_lake, heights, np.nan))
         kind = TILE_KIND if max(cell_m) <= MAX_FINE_SPACING_M else COARSE_TILE_KIND
-        interior = np.s_[top - rows.start : bottom - rows.start, left - columns.start : right - columns.start]
         yield from iter_block_tiles(elevation, slopes_deg, {kind: np.isfinite(slopes_deg) | is_lake}, interior)
+
+    for block in itertools.product(split_evenly(row_count), split_evenly(column_count)):
+        yield from iter_tiles(block, may_defer=True)
+    lakes.merge_regions()
+    for deferred_block in deferred_blocks:
+        yield from iter_tiles(deferred_block, may_defer=False)
 
 
 def group_by_cell(cells: NDArray[np.integer]) -> tuple[NDArray[np.int64], NDArray[np.intp]]:
