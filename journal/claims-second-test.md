@@ -10,10 +10,13 @@ Found on real processes by a tester of [those rules](claims-without-guesses.md),
 | Beside a dead station, a corruption and a retraction stopped all claims. | A first disk counted as recovering, so a change of the rules reopened its loss. | A first disk has nothing to recover. | `first_disk_beside_a_dead_station_stays_heard_after_a_corruption_and_a_retraction` |
 | A station that was enrolled during an upgrade counted as dead for good. | A state of 0.5.0 stood for the start of every later station, and that was stored. | Such a state merely does not show that one has not run. | `state_does_not_show_that_a_later_station_has_never_run` |
 | A new fleet saved nothing while one station had not run. | Its stations were added one by one, and its first plan was not signed offline. | Any first plan marks the first deployment. Admitting by a witness with a new disk would be a guess. | The tester's script |
-| An upgrade beside a dead station stopped the claims, if a station had been revoked before its death and a period retracted after it. | The migration compared only digests. | It also accepts a report with the revoking manifest that precedes the counted state. | The tester's script |
+| An upgrade beside a dead station stops the claims, if a station was revoked before its death and a period retracted after it. | The migration compares only digests. | **Open.** Accepting the dead station's last health report as evidence of its manifest did not make the tester's script pass, and was removed. | None in the project |
 
-The last has a second form, which stays: a station that 0.5.0 enrolled after the death is still recovering, and nothing shows that its disk is its first. The tester saw no safe inference either.
+The last has two more forms: a station that 0.5.0 enrolled after the death, or whose index it rebuilt, is still recovering, and nothing shows that it has lost nothing. The tester saw no safe inference for those.
 The changelog says to revoke the dead station first.
+
+A second reader of these fixes, a model, found no false claim under the default limit. With a limit of 2 or more it saw two ways, by reading, in which a claim does not name a silent holder: a later station that is revoked before it is
+known to have run, and a cut-off station that keeps a higher limit than that of an admission. Both are open.
 
 ## The tester's verdicts on the replaced tests
 
