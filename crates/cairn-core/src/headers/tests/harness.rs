@@ -154,6 +154,8 @@ pub struct TestNode {
     pub lacking: Vec<PendingHeaders>,
     /// `pending` of the last [`HeaderWrite::Update`].
     pub stored_pending: Vec<PendingHeaders>,
+    /// Whether its requests lack `reads_gaps`, like those of release 0.4.0.
+    pub is_outdated: bool,
     storage_bytes: u64,
     pub marks: CompletenessMarks,
     state: Bytes,
@@ -247,6 +249,7 @@ impl TestFleet {
             rejected_alias: None,
             lacking: Vec::new(),
             stored_pending: Vec::new(),
+            is_outdated: false,
             storage_bytes: 1 << 32,
             marks: CompletenessMarks::default(),
             state: Bytes::new(),
@@ -450,7 +453,17 @@ impl TestFleet {
         }
         for peer in self.list_peers(id) {
             for bytes in std::mem::take(self.messages.get_mut(&(peer, id)).unwrap()) {
-                let Ok(Some(Message::Headers(message))) = Message::parse(bytes) else { panic!("not a header message") };
+                let Ok(Some(Message::Headers(mut message))) = Message::parse(bytes) else {
+                    panic!("not a header message")
+                };
+                if let Some(cairn_model::header_message::HeaderBody::Request(request)) = &mut message.body
+                    && self.get_node(peer).is_outdated
+                    && std::mem::take(&mut request.reads_gaps)
+                {
+                    let error = self.get_node(id).exchange.handle_message(peer, message, now).unwrap_err();
+                    assert!(error.to_string().contains("release 0.4.0 or earlier"), "{error}");
+                    continue;
+                }
                 self.get_node(id).exchange.handle_message(peer, message, now).unwrap();
             }
         }

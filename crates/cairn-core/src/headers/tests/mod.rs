@@ -433,26 +433,15 @@ fn completeness_is_true_under_random_faults() {
 
 #[test]
 fn a_peer_of_release_0_4_is_refused_and_reported_until_it_is_upgraded() {
-    use crate::driver::Action;
-    use cairn_model::header_message::{HeaderBody, HeaderMessage, HeaderRequest};
-    use cairn_model::message::Message;
-
     let mut fleet = TestFleet::new();
-    fleet.set_interest(SCOUT, 3, Some(3));
-    fleet.run_seconds(10);
-    fleet.open_link(SCOUT, STATION);
-    let (now, exchange) = (fleet.now, &mut fleet.get_node(STATION).exchange);
-    let body = Some(HeaderBody::Request(HeaderRequest { is_last: true, ..HeaderRequest::default() }));
-    let error = exchange.handle_message(SCOUT, HeaderMessage { body, ..HeaderMessage::default() }, now).unwrap_err();
-    assert!(error.to_string().contains("release 0.4.0 or earlier"), "{error}");
-    assert_eq!(Vec::from_iter(exchange.outdated_peers()), [&SCOUT]);
-    while let Some((action, _)) = exchange.poll_message(SCOUT, 1 << 20, now) {
-        let Action::Send { bytes, .. } = action else { panic!("the refused peer gets headers") };
-        let Ok(Some(Message::Headers(message))) = Message::parse(bytes) else { panic!("not a header message") };
-        assert!(matches!(message.body, Some(HeaderBody::Request(_))), "the refused peer gets a claim or a batch");
-    }
-    fleet.close_link(SCOUT, STATION);
+    let hole = fleet.capture_observation(SCOUT, HOLE, 3);
     fleet.run_pass(SCOUT, STATION, 10);
-    assert!(fleet.get_node(STATION).exchange.outdated_peers().is_empty());
-    assert!(fleet.find_completeness(SCOUT, 3, HOLE).is_some(), "the upgraded peer gets no claim");
+    fleet.set_interest(ROVER, 3, Some(3));
+    for is_outdated in [true, false] {
+        fleet.get_node(ROVER).is_outdated = is_outdated;
+        fleet.run_pass(ROVER, STATION, 10);
+        assert_eq!(fleet.get_node(STATION).exchange.outdated_peers().contains(&ROVER), is_outdated);
+        assert_eq!(fleet.find_completeness(ROVER, 3, HOLE).is_some(), !is_outdated, "whether the peer has a claim");
+        assert_eq!(fleet.has_header(ROVER, hole), !is_outdated);
+    }
 }
