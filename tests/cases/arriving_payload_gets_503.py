@@ -3,12 +3,17 @@
 
 Trigger: a client polls for a payload while it arrives. CONTROL=1 polls only after the robot has released it.
 Cause: the station answered 503 if `is_certainly_absent` found the row that the request's first read had not found."""
+
 import collections
 
 from operator_support import *
 
 with Deployment(23700) as deployment:
-    deployment.enrol_node("north", "station"), deployment.enrol_node("south", "station"), deployment.enrol_node("robot", "robot")
+    (
+        deployment.enrol_node("north", "station"),
+        deployment.enrol_node("south", "station"),
+        deployment.enrol_node("robot", "robot"),
+    )
     deployment.run_cairn(*deployment.write_plan([("north", "south"), ("robot", "north")]), "--offline")
     for name in deployment.names:
         require_setup(deployment.start_node(name), f"{name} to start")

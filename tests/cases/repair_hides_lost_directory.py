@@ -5,6 +5,7 @@ the bundle's `disk.json` remains, and `cairn repair --check` exits with 1 if any
 Trigger: those files are lost, and the operator runs `cairn repair --check`; then `owner.json` is lost too, and the operator
 runs `cairn repair` before the start. CONTROL=1 loses no file.
 Cause: `check_directory` ignored both files, and only `open_store` of a node set `StoreConfig::bundle_directory`."""
+
 from operator_support import *
 
 with Deployment(23760) as deployment:
@@ -22,5 +23,8 @@ with Deployment(23760) as deployment:
     require_setup(deployment.start_node("robot"), "a second start")
     held_count = deployment.count_held("robot", ids)
     warnings = [it for it in deployment.get_status("robot")["warnings"] if re.search("disk|lost|quarantine", it)]
-finish_case(held_count < len(ids) and (check_status == 0 or not warnings), f"holds {held_count} of {len(ids)}; --check exited with {check_status} "
-            f"({check_output.strip()}), the repair with {repair_status} ({repair_output.strip()}); warnings {warnings}")
+finish_case(
+    held_count < len(ids) and (check_status == 0 or not warnings),
+    f"holds {held_count} of {len(ids)}; --check exited with {check_status} "
+    f"({check_output.strip()}), the repair with {repair_status} ({repair_output.strip()}); warnings {warnings}",
+)

@@ -134,7 +134,7 @@ impl Station {
     /// `services` has the restored records.
     pub fn new(services: &Services, restored: RestoredArchive) -> Self {
         let mut archive = Archive::new(&services.create_archive_view(), restored);
-        archive.migrate_revocations(&services.create_archive_view(), services.headers.compute_rules_digest());
+        archive.migrate_revocations(&services.context, services.headers.compute_rules_digest());
         Self {
             backbone: Backbone::default(),
             silence: SilenceMonitor::default(),

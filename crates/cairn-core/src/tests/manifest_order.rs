@@ -114,6 +114,21 @@ fn page_that_arrives_after_an_announcement_is_announced_before_the_reply() {
     assert_eq!(list_record_kinds(&satellite.sent), [RecordKind::OPERATOR, RecordKind::RECEIPT]);
 }
 
+/// A station gets no urgent announcement of a new page.
+#[test]
+fn page_that_arrives_after_an_announcement_is_announced_to_a_station_before_the_reply() {
+    let mut satellite = Harness::new(SATELLITE);
+    let receipt = sign_receipt(STATION, 1, &[0]);
+    satellite.open_link(STATION);
+    satellite.pass_record(STATION, &receipt);
+    satellite.open_link(SECOND_STATION);
+    satellite.pass_record(STATION, &sign_members_page());
+    satellite.sent.clear();
+    let request = RecordList { entries: vec![to_version(&receipt)], is_last: false };
+    satellite.pass_message(SECOND_STATION, Message::Request(request));
+    assert_eq!(list_record_kinds(&satellite.sent), [RecordKind::OPERATOR, RecordKind::RECEIPT]);
+}
+
 /// The peer sends in the order of release 0.3.0.
 #[test]
 fn receipt_ahead_of_an_announced_page_counts_only_under_that_page() {

@@ -5,14 +5,11 @@
 use cairn_model::alias::AliasSet;
 use cairn_model::claim::{Incarnations, PeerSummary};
 use cairn_model::fleet::{NodeId, Role};
-use cairn_model::record::RecordKind;
-use prost::Message as _;
 
 use super::{
     Archive, ArchiveChange, ArchiveView, ClaimProgress, CountedStates, HeaderLoss, RestoredArchive, StateScope,
 };
 use crate::context::Context;
-use crate::status::Health;
 
 impl Archive {
     fn record_header_loss(&mut self) {
@@ -105,24 +102,17 @@ impl Archive {
         }
     }
 
-    /// Settles the revocations on a disk of release 0.5.0, if that has counted a state of each other station under them. Equal
-    /// rules show that, and so does a report with such a manifest that precedes the state.
-    pub fn migrate_revocations(&mut self, view: &ArchiveView, rules_digest: u64) {
-        let (id, fleet) = (view.context.id(), view.context.fleet());
-        if !self.progress.is_migrated || self.progress.stored.current.get_loss() != HeaderLoss::None {
-            return;
-        }
-        let is_counted = |station: NodeId, number: u64| {
-            let received = view.records.get_singleton(RecordKind::HEALTH, station);
-            let health = received.and_then(|received| Health::decode(received.record.body()).ok()).unwrap_or_default();
-            let has_manifest = health.driver_report.is_some_and(|report| report.manifest_number >= number.max(1));
-            self.counted_states.find_scope(station).is_some_and(|scope| {
-                scope.rules_digest == rules_digest || (has_manifest && health.reported_at <= scope.covered_at)
-            })
-        };
-        for (revoked, number) in fleet.iter_revoked_stations() {
-            if fleet.iter_role(Role::Station).all(|station| station == id || is_counted(station, number)) {
-                self.progress.stored.current.settle_revocation(revoked, number, HeaderLoss::None);
+    /// Settles the revocations on a disk of release 0.5.0, if that has counted a state of each other station under them.
+    pub fn migrate_revocations(&mut self, context: &Context, rules_digest: u64) {
+        let fleet = context.fleet();
+        let is_counted =
+            |station| self.counted_states.find_scope(station).is_some_and(|it| it.rules_digest == rules_digest);
+        if self.progress.is_migrated
+            && self.progress.stored.current.get_loss() == HeaderLoss::None
+            && fleet.iter_role(Role::Station).all(|station| station == context.id() || is_counted(station))
+        {
+            for (station, number) in fleet.iter_revoked_stations() {
+                self.progress.stored.current.settle_revocation(station, number, HeaderLoss::None);
             }
         }
     }
