@@ -18,7 +18,7 @@ If the old content is still stored under another name, the new one is stored bes
 ## What no rule can tell
 
 - A new sidecar beside the old content is, byte for byte, a correction of that content. The manual gives the order in which to reuse a name.
-- Two captures at one path whose own times are all equal, such as photos with a repeated GPS time and no `DateTimeOriginal`, count as one.
+- Two captures at one path whose own times are all equal count as one on the same ground. [On other ground](ingest-withdraws-other-site.md), most are refused, but not photos with a repeated GPS time and no `DateTimeOriginal`.
 - A cleaned cloud that has lost its first point has a new time, and so is a new capture.
 
 ## Cost

@@ -6,4 +6,6 @@
 
 **Fix.** `--crs` beside a local system is refused, and an unnamed local part of a compound system states nothing. An unlabelled band with no value below -1 and a median up to 100 needs a sidecar, which low ground pays for too. Aspects and hillshades overlap all heights, and remain an expected failure.
 
+A second reader (a model) then got flat tiles from slopes of 35° with an undeclared border of -99, because the rule used the minimum. A wide border of 255 or 999 raised the median likewise. The rule now ignores the lowest value if it is below -1, and the highest if it is above 100. Two different negative fill values, or a border that resampling has blended, still pass it.
+
 **Tests.** `tests/test_ingest_statements.py`.

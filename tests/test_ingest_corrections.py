@@ -6,6 +6,7 @@ import re
 import shutil
 
 import pytest
+import rasterio
 from affine import Affine
 from PIL.ExifTags import Base
 from pyproj import CRS
@@ -61,6 +62,46 @@ def test_a_time_from_outside_the_file_identifies_no_capture(robot, files, member
     assert (len(headers), [it for it in old_headers if it in headers]) == ((2, []) if is_replaced else (4, old_headers))
     write_raster(path, create_heights(20, 20, 2) + 2)
     check_refusal(robot, files, *TIME_OPTION)
+
+
+def write_dated_raster(path, east_m, time="00:00:00", column_count=20):
+    write_raster(path, create_heights(20, column_count), ORIGIN @ Affine.translation(east_m, 0))
+    with rasterio.open(path, "r+") as dataset:
+        dataset.update_tags(ns="IMAGERY", ACQUISITIONDATETIME=f"2024-07-01T{time}Z")
+    return path
+
+
+@pytest.mark.parametrize(
+    ("east_m", "time", "members", "is_replaced"),
+    [(11000, "12:00:00", {}, True), (20, "00:00:00", {"importance": 0.5}, False)],
+    ids=["distant", "adjacent"],
+)
+def test_equal_own_times_on_other_ground_identify_no_capture(robot, files, east_m, time, members, is_replaced):
+    path = write_sidecar(write_dated_raster(files / "a.tif", 0, time), **members)
+    old_headers = store_files(robot, files)
+    write_dated_raster(path, east_m, time)
+    check_refusal(robot, files)
+    robot.delete_ledger()
+    [content_tag] = parse_advised_members(check_refusal(robot, files))["replaces"]
+    write_sidecar(path, **members, replaces={content_tag: is_replaced})
+    assert [it for it in store_files(robot, files) if it in old_headers] == ([] if is_replaced else old_headers)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any sidecar is taken for a possible cause of a move")
+def test_an_unchanged_sidecar_does_not_make_other_ground_a_correction(robot, files):
+    path = write_sidecar(write_dated_raster(files / "a.tif", 0, "12:00:00"), importance=0.5)
+    store_files(robot, files)
+    check_refusal(robot, write_dated_raster(path, 11000, "12:00:00"))
+
+
+def test_a_raster_with_only_a_date_can_be_cropped_extended_and_moved_by_its_sidecar(robot, files):
+    headers = store_files(robot, path := write_dated_raster(files / "a.tif", 0, column_count=200))
+    for column_count, members in [(20, {}), (180, {}), (180, {"crs": "EPSG:32605"})]:
+        robot.delete_ledger()
+        write_sidecar(write_dated_raster(path, 0, column_count=column_count), **members)
+        old_headers, headers = headers, store_files(robot, files)
+        assert headers
+        assert [it for it in headers if it in old_headers] == []
 
 
 def test_a_time_that_the_sidecar_overrides_identifies_no_capture(robot, files):

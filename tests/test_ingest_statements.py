@@ -95,6 +95,15 @@ def test_unlabelled_values_that_could_be_slopes_need_a_sidecar(tmp_path, values)
     assert read_file(write_sidecar(path, is_elevation=True), **TIME).tiles is not None
 
 
+@pytest.mark.parametrize("fill_value", [-99, -2, 255, 999])
+def test_an_undeclared_fill_value_does_not_make_slopes_elevation(tmp_path, fill_value):
+    path = write_band(tmp_path / "a.tif", np.pad(HEIGHTS_M, 10, constant_values=fill_value))
+    with pytest.raises(IngestError, match="could be slopes"):
+        read_file(path, is_elevation=True, **TIME)
+    write_band(path, np.pad(HEIGHTS_M + 300, 10, constant_values=fill_value))
+    assert read_file(path, is_elevation=True, **TIME).tiles is not None
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="unlabelled aspects cannot be told from heights")
 def test_an_unlabelled_aspect_raster_under_the_option_gives_no_tiles(tmp_path):
     path = write_band(tmp_path / "a.tif", create_heights(20, 20) - 120)

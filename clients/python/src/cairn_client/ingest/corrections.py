@@ -55,6 +55,7 @@ class FileCorrection:
     shared_entries: list[Entry] = field(default_factory=list)
     """Those of these observations that have the file's content."""
     _copies: dict[tuple[Path, str], FileIdentity | None] = field(default_factory=dict)
+    _overlaps: dict[str, bool] = field(default_factory=dict)
     _prefix_tags: dict[tuple[int, int], str] = field(default_factory=dict)
 
     @property
@@ -119,8 +120,8 @@ class FileCorrection:
             example = json.dumps({"replaces": {entry.content_tag: True for entry in ambiguous_entries}})
             raise CopyConflictError(
                 f"its path is stored at {ambiguous_entries[0].lat}, {ambiguous_entries[0].lon} with other content and "
-                f"the same time {convert_from_ms(capture.time_ms)}. The files' own times do not show whether it is a "
-                "correction or a new capture. If it is a new capture, give it its own captured_at. If it is a "
+                f"the same time {convert_from_ms(capture.time_ms)}. Their own times and ground do not show whether "
+                "it is a correction or a new capture. If it is a new capture, give it its own captured_at. If it is a "
                 f"correction, add {example} to {self.path}.json; with false, both stay current"
             )
         return outdated_entries
@@ -133,14 +134,38 @@ class FileCorrection:
         """`entry` is of other content with the file's path and time. Return None if that cannot be decided."""
         if (is_replaced := (self.file.sidecar.replaces or {}).get(entry.content_tag)) is not None:
             return is_replaced
-        if capture.times_tag and capture.times_tag == entry.times_tag:
-            return True
-        if capture.is_own_time and entry.times_tag:
+        has_equal_times = bool(capture.times_tag) and capture.times_tag == entry.times_tag
+        if capture.is_own_time and entry.times_tag and not has_equal_times:
             return False
         # 0.5.0 recorded only the chosen time. Only a photo has a second one.
-        if capture.is_own_time and not entry.path_tag and entry.kind != PHOTO_KIND:
+        has_equal_times |= capture.is_own_time and not entry.path_tag and entry.kind != PHOTO_KIND
+        if has_equal_times and (self._is_move_allowed(capture, entry) or self._has_overlap(capture, entry.content_tag)):
             return True
         return self._is_completion_of(entry.content_tag) or None
+
+    def _is_move_allowed(self, capture: Capture, entry: Entry) -> bool:
+        """Return whether a photo's tags or an auxiliary file may have corrected the position of one capture."""
+        has_auxiliaries = (
+            self.file.auxiliary_types or self.file.sidecar.model_fields_set or decode_auxiliary_types(entry.input_tags)
+        )
+        return not capture.is_date_only and (entry.kind == PHOTO_KIND or bool(has_auxiliaries))
+
+    def _has_overlap(self, capture: Capture, content_tag: str) -> bool:
+        """Return whether the disc of the file or of a stored piece of that content contains the centre of the other.
+
+        Superseded pieces count, so that the result stays the same during a correction. The discs of adjacent surveys
+        intersect, so that is not enough.
+        """
+        if capture.disc is None:
+            return False
+        if content_tag not in self._overlaps:
+            lat, lon, radius_m = capture.disc
+            entries = [it for it in self.destination.ledger.list_entries(content_tag) if it.kind != PROPERTIES_KIND]
+            self._overlaps[content_tag] = any(
+                measure_distance_m(Ground(lat, lon), Ground(it.lat, it.lon)) <= max(radius_m, it.radius_m)
+                for it in [it for it in entries if it.kind not in TILE_KINDS] or entries
+            )
+        return self._overlaps[content_tag]
 
     def _is_completion_of(self, content_tag: str) -> bool:
         """Return whether that content is an interrupted copy of the file."""

@@ -28,6 +28,10 @@ class Capture(NamedTuple):
     """A hash of all times that the file states. Empty if none is that of a set clock, or the sidecar has another."""
     is_own_time: bool
     """`time_ms` is from neither the sidecar nor --captured-at, which can outlast the content."""
+    is_date_only: bool = False
+    """Each time that the file states is midnight."""
+    disc: tuple[float, float, float] | None = None
+    """The latitude, longitude and radius in metres of the file's ground. None if it is too wide for one observation."""
 
 
 class Entry(NamedTuple):

@@ -82,6 +82,10 @@ def has_elevation(dataset: DatasetReader, hints: Hints) -> bool:
     samples = [dataset.read(1, window=Window(0, row, dataset.width, 1), masked=True).compressed() for row in rows]
     values = np.concatenate(samples) * dataset.scales[0] + dataset.offsets[0]
     values = values[(values >= MIN_HEIGHT_M) & (values <= MAX_HEIGHT_M)]
+    # Either extreme may be an undeclared fill value, such as -99 or 255.
+    is_low_fill = (values < MIN_SLOPE) & (values == values.min(initial=0))
+    is_high_fill = (values > MAX_MEDIAN_SLOPE) & (values == values.max(initial=0))
+    values = values[~(is_low_fill | is_high_fill)]
     if values.size and (np.abs(values) <= 1).all():
         raise IngestError(f"its values are from -1 to 1, like those of an index or a mask. {remedy}")
     # Without a nodata value, 0 is unknown.

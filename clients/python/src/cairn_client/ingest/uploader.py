@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import asdict, dataclass, field
+from datetime import time
 from http import HTTPStatus
 from typing import Any
 
@@ -18,7 +19,7 @@ from .input_tags import PIECE_LETTER, SHORT_TAG_DIGIT_COUNT, encode_input_tags
 from .kinds import DEFAULT_KINDS, PROPERTIES_KIND
 from .ledger import DERIVATION_VERSION, Result
 from .piece import Content, Piece
-from .proximity import measure_distance_m
+from .proximity import measure_distance_m, measure_radius_m
 from .sidecar import Hints
 from .stored_options import StoredOptions, format_option
 
@@ -48,7 +49,8 @@ def identify_capture(hints: Hints, time_ms: int) -> Capture:
         return Capture(time_ms, "", False)
     times = {str(it.value.replace(tzinfo=None)) if it.value else it.text for it in statements}
     times_tag = compute_tag(encode_json(sorted(times)))[:SHORT_TAG_DIGIT_COUNT]
-    return Capture(time_ms, times_tag, not (hints.sidecar.captured_at or "captured_at" in hints.gaps))
+    is_own_time = not (hints.sidecar.captured_at or "captured_at" in hints.gaps)
+    return Capture(time_ms, times_tag, is_own_time, all(it.time() == time.min for it in own_times))
 
 
 @dataclass
@@ -75,7 +77,8 @@ class FileUpload:
     def put_content(self, stored_options: StoredOptions) -> Result:
         """The tiles go first: they are small, and they are what other robots drive on."""
         self.destination.check_kind(self.kind)
-        ground = self.content.whole.locate()
+        if ground := self.content.whole.locate():
+            self.capture = self.capture._replace(disc=(ground.lat, ground.lon, measure_radius_m(ground)))
         self.correction.adopt_legacy_entries(self.file_time_ms, ground)
         stored_options.check_gaps(self.hints.path, self.get_gaps())
         recipe = self.compute_recipe(ground)
@@ -273,6 +276,7 @@ class FileUpload:
         replaced = nearest or next(reversed(self.entries.get((recipe, product.kind, key), [])), None)
         input_tags = encode_input_tags(self.get_gaps(), self.list_auxiliary_types()) + PIECE_LETTER * bool(key)
         entry = entry._replace(times_tag=self.capture.times_tag, input_tags=input_tags)
+        entry = entry._replace(radius_m=measure_radius_m(product.ground))
         return entry._replace(supersedes=replaced.id if replaced else "")
 
     def put_product(self, product: Product, recipe: str, key: str, properties: dict[str, Any]) -> None:
