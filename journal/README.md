@@ -360,6 +360,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A file was skipped or stored in part, with status 0](ingest-skips-or-truncates-files.md)
 - [One file or mount stopped all ingest](ingest-stops-at-one-file.md)
 - [Ingest withdrew an earlier capture of the same name](ingest-withdraws-earlier-capture.md)
+- [Ingest withdrew the survey of another site](ingest-withdraws-other-site.md)
 - [No station serves an intent through a crosslink (open)](intent-behind-a-crosslink.md)
 - [An intent's `kinds` admitted a kind that the robot had not heard of](intent-kinds-admit-newer-kind.md)
 - [The Rust client sent requests for an intent named `.` to another resource](intent-named-dot.md)
