@@ -303,6 +303,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [Faults and visits above a sorted header vanished](faults-above-header-are-dropped.md)
 - [A robot whose disk other files had filled raised no alert](filled-disk-raises-no-alert.md)
 - [A lake that a raster had filled in was passable](filled-lake-is-passable.md)
+- [A finished repair stayed on the disk, and made a rebuild a loss](finished-repair-stays-on-disk.md)
 - [A station's worthless offer displaced a better load](first-offer-displaces-better-load.md)
 - [On the slowest links, the first payload could lose a race against bulk messages](first-payload-waits-behind-bulk-packet.md)
 - [A station that was cut off at a fleet's start repaired a lost holder](first-start-looks-like-separation.md)

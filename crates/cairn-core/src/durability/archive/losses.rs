@@ -60,7 +60,11 @@ impl Archive {
         }
         let is_pending = self.progress.stored.current.get_loss() != HeaderLoss::None
             || (self.progress.stored.repair_digest.is_some() && self.incarnations().is_recovering_from_loss());
-        self.progress.stored.repair_digest = is_pending.then_some(rules_digest);
+        let repair_digest = is_pending.then_some(rules_digest);
+        // A digest that stayed on the disk would make a later rebuild of the index a loss.
+        if std::mem::replace(&mut self.progress.stored.repair_digest, repair_digest) != repair_digest {
+            self.changes.push(ArchiveChange::CommitNeeded);
+        }
     }
 
     /// Takes the first sign of a wipe or a rollback since the start for a loss of headers.
