@@ -605,6 +605,7 @@ Each says who found it, how it showed, its cause, its fix and its test. The test
 - [A saved observation stayed under `lost`](saved-observation-stays-listed-as-lost.md)
 - [A scan of another kind hid a terrain scan](scan-hidden-by-other-kind.md)
 - [A robot that ran two hours a day was not scrubbed weekly](scrub-follows-uptime.md)
+- [Two open failures in 3,200 unused seeds](search-of-0.6.0.md)
 - [Only one request waited for the packed copy of a damaged payload](second-download-gets-404.md)
 - [A second loss of a repaired payload was not announced](second-loss-is-not-announced.md)
 - [The second of two overlapping passes idles on a small robot](second-pass-idles-on-small-robot.md)
