@@ -49,13 +49,14 @@ The gate also fails on a broken promise, because recall counts only in a run tha
 | `degraded`, `degraded-mesh` | Cleared share | 0.333 | 0.810 | Claims by horizons |
 | `no-backbone` | Cleared share | 0.551 | 0.714 | The same, presumably |
 | `trickle` | Cleared share | 0.796 | **0.735** | A truer simulator: see below |
+| `small-satellites` | Cleared share | 0.857 | **0.796** | [Deleted headers are gaps](#small-satellites-in-060) |
 
 The gate's first find was `trickle`, whose stations send 20 kbit/s. I blamed the stations' new state records, but none of them crosses a satellite's link there. The simulator had left the footprint out of each scan's summary,
 which real nodes of 0.4.0 always send, and 5dad871d began to charge for it: 333 MB of control bytes on the uplinks, in place of 322. The core of 0.4.0 with only that change also clears 0.7347, so the product is no worse, and the floor is lower.
 
 ### `small-satellites` in 0.6.0
 
-Its floor of cleared share fell from 0.81 to 0.73. These satellites' tables are full, and delete hazards' headers that no station has yet. 0.5.0 passed checks as if those had not existed; now [each is a gap](full-satellite-drops-pending-hazard.md).
+Its floor of cleared share fell from 0.81 to 0.77. These satellites' tables are full, and delete hazards' headers that no station has yet. 0.5.0 passed checks as if those had not existed; now [each is a gap](full-satellite-drops-pending-hazard.md).
 A gap covers the ground of a whole block, so it also fails entries whose own hazards are all listed. Simulated, with the gate's options and 49 entries:
 
 | Build | Run seeds | Cleared share | Recall |
@@ -65,5 +66,5 @@ A gap covers the ground of a whole block, so it also fails entries whose own haz
 | 0.6.0 without the satellite's list | 1 to 4 | 0.837 to 0.857 | 0.845 to 0.855 |
 | 0.6.0 with separate entries for hazards and other kinds | 1 to 4 | As 0.6.0 | As 0.6.0 |
 
-The list stays, because a wrong pass is worse than a failed check. Like the old floor, the new one lies just below the lowest seed. No other workload's cleared share fell with it.
+The list stays, because a wrong pass is worse than a failed check. A second reader, a model, agreed that the old floor was wrong, and rejected a first choice of 0.73: the margin is 0.025 below the gate's own figure, 0.796. No other workload's cleared share fell with it.
 Not tried: a satellite that deletes the headers which came from a station before those that have reached none. That should recover most of the loss.
